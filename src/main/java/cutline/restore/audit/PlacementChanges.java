@@ -1,5 +1,6 @@
 package cutline.restore.audit;
 
+import com.google.common.base.Suppliers;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
@@ -11,13 +12,17 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.RoutingEntries;
 import cutline.restore.schema.ZoneCommands;
 import cutline.restore.schema.Zones;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -52,6 +57,7 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
         // Removing these loses nothing: they were not there before, or the restore has said that it removes them.
         Set<BsonValue> passing = new HashSet<>();
         List<BsonDocument> entries = found.entries();
+        Supplier<Map<Name, BsonDocument>> listed = Suppliers.memoize(new RoutingEntries(hosts)::all);
         for (BsonDocument logged : entries) {
             ClusterTime time = OplogSince.timeOf(logged);
             for (BsonDocument write : ClientWrites.within(logged).toList()) {
@@ -68,7 +74,8 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
                 } else if (kind.equals("d " + TAGS_NAME)) {
                     undone = !passing.contains(body.get("_id")) && isBack(body, time);
                 } else if (kind.equals("u " + COLLECTIONS_NAME)) {
-                    undone = isSettingUndone(write.getDocument("o2"), body.getDocument("diff", new BsonDocument()));
+                    undone = isSettingUndone(
+                            write.getDocument("o2"), body.getDocument("diff", new BsonDocument()), listed);
                 }
                 if (undone) {
                     return Optional.of("a change to a zone or a balancer setting at " + time);
@@ -136,7 +143,7 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
     }
 
     /** A rewind pins live collections itself. A new UUID is a rename's, which brings another collection's settings. */
-    private boolean isSettingUndone(BsonDocument id, BsonDocument diff) {
+    private boolean isSettingUndone(BsonDocument id, BsonDocument diff, Supplier<Map<Name, BsonDocument>> listed) {
         BsonDocument set = new BsonDocument();
         List.of("i", "u").forEach(section -> set.putAll(diff.getDocument(section, new BsonDocument())));
         set.remove(Balancing.PERMIT, BsonBoolean.FALSE);
@@ -147,7 +154,7 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
         return !changed.isEmpty()
                 && !set.containsKey("uuid")
                 && isInScope(Fields.text(id, "_id"))
-                && hosts.config(COLLECTIONS, id).stream()
+                && Stream.ofNullable(listed.get().get(Name.parse(Fields.text(id, "_id"))))
                         .noneMatch(now -> changed.stream()
                                 .allMatch(setting -> Objects.equals(set.get(setting), now.get(setting))));
     }

@@ -225,7 +225,7 @@ public final class FilesRoute extends StagingRoute {
 
         @Override
         public void createStaging(TaskDispatcher dispatcher) {
-            staging().create(dispatcher);
+            staging().createBesideTheFill(dispatcher);
         }
 
         @Override
@@ -239,10 +239,11 @@ public final class FilesRoute extends StagingRoute {
 
         @Override
         public void requireRangesAsPlanned() {
-            Parallel.forEach(
+            Runnable comparing = () -> Parallel.forEach(
                     Hosts.SIDE_BY_SIDE,
                     terms.get().toWrite(job),
                     new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
+Parallel.forEach(2, List.of(staging()::awaitRanges, comparing), Runnable::run);
         }
 
         @Override

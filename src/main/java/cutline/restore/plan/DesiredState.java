@@ -165,7 +165,8 @@ public record DesiredState(
 
     /** {@code moveRange} takes any number as a hashed field's bound, but the commands that lay out staging take only a long. */
     private static BsonDocument withLongHashes(BsonDocument bound, BsonDocument key) {
-        if (key.values().stream().noneMatch(BsonValue::isString)) {
+        if (key.keySet().stream()
+                .noneMatch(field -> key.isString(field) && bound.isNumber(field) && !bound.isInt64(field))) {
             return bound;
         }
         BsonDocument same = RawDocument.of(bound).decode();

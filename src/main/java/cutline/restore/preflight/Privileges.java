@@ -1,5 +1,6 @@
 package cutline.restore.preflight;
 
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
@@ -9,12 +10,14 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.Name;
+import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.schema.LiveCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,7 +29,7 @@ import org.bson.BsonValue;
  * Compares the privileges that this release's roles have for changing a cluster with those that the agents really
  * have. Roles that an earlier release installed, or that were made by hand, can lack one that only the last step needs.
  */
-final class Privileges {
+public final class Privileges {
     private static final String VIEWS = "system.views";
     private static final String BUCKETS = "system_buckets";
     private static final String COLLECTION = "collection";
@@ -35,6 +38,17 @@ final class Privileges {
 
     /** Without it a rewind waits for a migration that it would abort. */
     private static final String ONLY_SAVES_TIME = "killop";
+
+    /** Without these, sharded collections are renamed one by one. Roles from release 0.3.1 lack them. */
+    private static final List<BsonDocument> FOR_RENAMES_TOGETHER = Stream.of(
+                    "{resource: {db: 'config', collection: 'collections'}, actions: ['insert', 'remove']}",
+                    "{resource: {db: 'config', collection: 'chunks'}, actions: ['update']}",
+                    "{resource: {db: 'config', collection: 'placementHistory'}, actions: ['insert']}",
+                    "{resource: {db: 'config', collection: 'cache.collections'}, actions: ['remove']}",
+                    "{resource: {db: 'config', collection: ''}, actions: ['createIndex']}",
+                    "{resource: {db: '', collection: ''}, actions: ['getShardVersion']}")
+            .map(BsonDocument::parse)
+            .toList();
 
     private final Access level;
     private final List<BsonDocument> needed;
@@ -55,6 +69,7 @@ final class Privileges {
         this.needed = level.definitions().stream()
                 .skip(Access.BACKUP.definitions().size())
                 .flatMap(role -> role.getArray("privileges").stream().map(BsonValue::asDocument))
+                .filter(privilege -> !FOR_RENAMES_TOGETHER.contains(privilege))
                 .filter(privilege -> isNeeded(privilege.getDocument(RESOURCE), met))
                 .filter(privilege ->
                         method == Request.Method.FILES || actions(privilege).noneMatch("shutdown"::equals))
@@ -63,11 +78,23 @@ final class Privileges {
 
     /** For an agent: what its own login may do on one group. */
     void requireOfLogin(Endpoint group, String groupName) {
+        heldByLogin(group).ifPresent(held -> require(held, "the agents' MongoDB user on " + groupName));
+    }
+
+    /** Whether this agent's login has what that takes, on every group. */
+    public static boolean allowRenamesTogether(Hosts hosts) {
+        return Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.allGroups(), Privileges::heldByLogin).stream()
+                .flatMap(Optional::stream)
+                .allMatch(held -> lacking(FOR_RENAMES_TOGETHER, held).isEmpty());
+    }
+
+    /** Empty if there is no login. */
+    private static Optional<BsonArray> heldByLogin(Endpoint group) {
         BsonDocument login = group.run(Server.ADMIN, Fields.of("connectionStatus", 1, "showPrivileges", true))
                 .getDocument("authInfo");
-        if (!login.getArray("authenticatedUsers").isEmpty()) {
-            require(login.getArray("authenticatedUserPrivileges"), "the agents' MongoDB user on " + groupName);
-        }
+        return login.getArray("authenticatedUsers").isEmpty()
+                ? Optional.empty()
+                : Optional.of(login.getArray("authenticatedUserPrivileges"));
     }
 
     /** For a command, which has a login of its own: the installed role, if that login may read it. */
@@ -79,6 +106,14 @@ final class Privileges {
     }
 
     private void require(BsonArray held, String who) {
+        List<String> lacking = lacking(needed, held);
+        if (!lacking.isEmpty()) {
+            throw new Refused(who + " lacks " + Units.some(lacking) + ", which this restore needs; run this release's"
+                    + " 'cutline roles --level " + level + "' for the agents' user");
+        }
+    }
+
+    private static List<String> lacking(List<BsonDocument> needed, BsonArray held) {
         List<String> lacking = new ArrayList<>();
         for (BsonDocument privilege : needed) {
             BsonDocument resource = privilege.getDocument(RESOURCE);
@@ -92,10 +127,7 @@ final class Privileges {
                     .filter(action -> !granted.contains(action) && !granted.contains("anyAction"))
                     .forEach(action -> lacking.add(action + " on " + resource.toJson()));
         }
-        if (!lacking.isEmpty()) {
-            throw new Refused(who + " lacks " + Units.some(lacking) + ", which this restore needs; run this release's"
-                    + " 'cutline roles --level " + level + "' for the agents' user");
-        }
+        return lacking;
     }
 
     private static boolean isNeeded(BsonDocument resource, Set<String> met) {

@@ -22,11 +22,13 @@ import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast.Action;
 import cutline.restore.preview.Forecast.Line;
+import cutline.restore.protocol.Swap;
 import cutline.restore.rewind.IndexChanges;
 import cutline.restore.rewind.PrimarySnapshot;
 import cutline.restore.schema.BuildBudget;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.TtlRules;
+import cutline.restore.staging.RenameChoice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -93,6 +95,7 @@ final class ForecastBuilder {
             total = total.plus(sizes.of(part));
         }
         workload.stage(collection.isSharded());
+        workload.layOut(collection.ranges().size());
         account(collection.name());
         lines.add(new Line(collection.name().visible(), Action.LOAD, total.documents(), total.bytes(), why));
     }
@@ -127,6 +130,7 @@ final class ForecastBuilder {
             total = total.plus(sizes.of(part));
         }
         workload.stage(collection.isSharded());
+        workload.layOut(collection.ranges().size());
         account(collection.name());
         written.addAll(Sets.difference(owners, routes.loaded().keySet()));
         String detail = serverBuilt.entrySet().stream()
@@ -235,6 +239,12 @@ final class ForecastBuilder {
                     account(name);
                     lines.add(new Line(name.visible(), Action.DROP, 0, 0, "it did not exist then"));
                 });
+        long together = desired.collections().stream()
+                .filter(RenameChoice::couldGoTogether)
+                .count();
+        if (method != Request.Method.REWIND && desired.scope().whole() && together >= Swap.MANY) {
+            workload.renameTogether(together);
+        }
         addViews();
         addScripts();
         lines.sort(Comparator.comparing(Line::name));

@@ -68,6 +68,11 @@ final class Workload {
     private static final double SECONDS_TO_STAGE = 0.02;
     private static final double SECONDS_TO_SWAP = 0.002;
 
+    // See journal/renames-together.md and journal/many-ranges.md.
+    private static final double SECONDS_TO_SWAP_TOGETHER = 0.012;
+    private static final double SECONDS_TO_LAY_OUT_A_RANGE = 170e-6;
+    private static final double SECONDS_TO_SWAP_A_RANGE = 15e-6;
+
     /** Each damaged collection takes a lookup and a transaction of its own. */
     private static final double SECONDS_TO_VISIT = 0.005;
 
@@ -228,6 +233,17 @@ final class Workload {
         ofLeader.putIfAbsent(Work.STAGING, SECONDS_TO_BEGIN_STAGING);
         ofLeader.merge(Work.STAGING, sharded ? SECONDS_TO_STAGE_SHARDED : SECONDS_TO_STAGE, Double::sum);
         swap(sharded);
+    }
+
+    /** For a sharded collection that was given to {@link #stage}. */
+    void layOut(int ranges) {
+        ofLeader.merge(Work.STAGING, ranges * SECONDS_TO_LAY_OUT_A_RANGE, Double::sum);
+        ofLeader.merge(Work.SWITCHING, ranges * SECONDS_TO_SWAP_A_RANGE, Double::sum);
+    }
+
+    /** So many of the sharded collections that were given to {@link #stage} are not renamed one by one after all. */
+    void renameTogether(long collections) {
+        ofLeader.merge(Work.SWITCHING, collections * (SECONDS_TO_SWAP_TOGETHER - SECONDS_TO_SWAP_SHARDED), Double::sum);
     }
 
     /** A rename or drop. */

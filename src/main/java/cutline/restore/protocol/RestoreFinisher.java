@@ -226,6 +226,7 @@ public final class RestoreFinisher {
 
     /** Drops the staging collections that pass {@code unwanted}, and whatever goes with them. Returns the others. */
     private static Set<Name> discard(Target target, Predicate<Name> unwanted) {
+        target.finishRenames(unwanted);
         Map<Name, UUID> staged = Maps.filterKeys(target.collections(db -> true), Name::inStaging);
         List<Map.Entry<Name, UUID>> doomed = staged.entrySet().stream()
                 .filter(collection -> unwanted.test(collection.getKey()))

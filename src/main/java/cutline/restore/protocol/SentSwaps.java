@@ -33,7 +33,7 @@ public final class SentSwaps {
     }
 
     void send(String operation, Swap swap) {
-        if (swap.staging() != null && swap.staging().inStaging()) {
+        if (swap.leavesStaging()) {
             apply(swap); // Dropping its staging stops this one.
             return;
         }

@@ -20,14 +20,36 @@ import org.jspecify.annotations.Nullable;
  * @param outgoing what has the name now; null if nothing has
  * @param incoming what has it in the end; null if nothing does, and {@code outgoing} if that is kept
  * @param staging where {@code incoming} is now; null unless it is renamed
+ * @param together true if it is one of many sharded collections that are renamed without the server's coordinator. That way and
+ *     the coordinator's must never meet on one collection, so the plan decides for every leader
  */
 public record Swap(
         Name name,
         @Nullable UUID outgoing,
         @Nullable UUID incoming,
-        @Nullable Name staging) {
+        @Nullable Name staging,
+        @Nullable Boolean together) {
+    /** From this many on, renames share their steps. Fewer take only a second or two one by one. */
+    public static final int MANY = 32;
+
     /** A collection that has been built and verified at {@code staging}. */
     public record Staged(Name name, Name staging, UUID uuid) {}
+
+    public Swap(Name name, @Nullable UUID outgoing, @Nullable UUID incoming, @Nullable Name staging) {
+        this(name, outgoing, incoming, staging, null);
+    }
+
+    public boolean goesTogether() {
+        return Boolean.TRUE.equals(together);
+    }
+
+    public Swap goingTogether() {
+        return new Swap(name, outgoing, incoming, staging, true);
+    }
+
+    public boolean leavesStaging() {
+        return staging != null && staging.inStaging();
+    }
 
     public static Swap keep(Name name, UUID uuid) {
         return new Swap(name, uuid, uuid, null);
@@ -47,7 +69,8 @@ public record Swap(
                 name,
                 outgoing == null ? null : copies.getOrDefault(outgoing, outgoing),
                 incoming == null ? null : copies.getOrDefault(incoming, incoming),
-                staging);
+                staging,
+                together);
     }
 
     /** Puts each of {@code staged} in place, and drops the rest of {@code live}. */

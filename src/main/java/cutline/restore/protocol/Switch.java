@@ -35,7 +35,11 @@ public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> vie
     /** Drops come first: a time series and a collection of the same name cannot exist side by side. */
     void perform() {
         each(target, swaps.stream().filter(swap -> swap.incoming() == null).toList(), send);
-        each(target, swaps.stream().filter(swap -> swap.staging() != null).toList(), send);
+        each(
+                target,
+                target.renameTogether(
+                        swaps.stream().filter(swap -> swap.staging() != null).toList()),
+                send);
     }
 
     /** Every name in the scope holds the collection that the plan gives it, and there is no other. */
@@ -176,7 +180,7 @@ public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> vie
 
     private Set<UUID> switchedIn() {
         return swaps.stream()
-                .filter(swap -> swap.staging() != null && swap.staging().inStaging())
+                .filter(Swap::leavesStaging)
                 .map(swap -> Objects.requireNonNull(swap.incoming()))
                 .collect(Collectors.toSet());
     }

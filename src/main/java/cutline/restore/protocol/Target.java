@@ -69,6 +69,14 @@ public interface Target {
     /** Does nothing unless {@code from} is {@code incoming} and {@code to} is {@code outgoing}, or free if that is null. */
     void rename(Name from, UUID incoming, Name to, @Nullable UUID outgoing);
 
+    /** Carries out those of {@code renames} that can share their steps, as {@link #rename} would, and returns the others. */
+    default List<Swap> renameTogether(List<Swap> renames) {
+        return renames;
+    }
+
+    /** Finishes what {@link #renameTogether} has left half done, for the names that pass {@code staging}. Call it before dropping those. */
+    default void finishRenames(Predicate<Name> staging) {}
+
     /** Does nothing unless {@code name} is {@code uuid}. */
     void drop(Name name, UUID uuid);
 

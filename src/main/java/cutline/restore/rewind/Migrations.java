@@ -8,14 +8,13 @@ import cutline.diff.CollectionPair;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
-import cutline.mongo.Sessions;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.Donor;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonDocument;
@@ -76,14 +75,11 @@ record Migrations(Hosts hosts) {
     /** How to abort each, by its id. Each is recorded before it copies anything. */
     private Map<BsonValue, Runnable> running(List<CollectionPair> collections) {
         Map<BsonValue, Runnable> aborts = new ConcurrentHashMap<>();
-        BsonDocument undecided = Fields.of(
-                "collectionUuid",
-                Fields.of("$in", Lists.transform(collections, CollectionPair::uuid)),
-                "decision",
-                Fields.of("$exists", false));
-        Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), donor -> {
-            for (BsonDocument migration : donor.find(Server.CONFIG, "migrationCoordinators", undecided)) {
-                aborts.put(migration.get("_id"), () -> abortMigrationFrom(donor));
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, Lists.transform(hosts.dataGroups(), Donor::new), donor -> {
+            for (BsonDocument migration : donor.recordsOf(Lists.transform(collections, CollectionPair::uuid))) {
+                if (!migration.containsKey("decision")) {
+                    aborts.put(migration.get("_id"), () -> donor.operations().forEach(donor::abort));
+                }
             }
         });
         Set<Name> names = Set.copyOf(Lists.transform(collections, CollectionPair::name));
@@ -95,13 +91,6 @@ record Migrations(Hosts hosts) {
             }
         }
         return aborts;
-    }
-
-    /** A shard gives away one range at a time. */
-    private static void abortMigrationFrom(Endpoint donor) {
-        for (BsonDocument running : Sessions.ofThreads(donor, "MoveChunk")) {
-            ask(donor, Fields.of("killOp", 1, "op", Objects.requireNonNull(running.get("opid"))));
-        }
     }
 
     private static String abortCommand(BsonDocument resharding) {

@@ -98,12 +98,7 @@ public final class MetadataRestorer {
             new Accounts(hosts).restore(accounts.get());
         }
         new Zones(hosts).addShards(new ZoneLayout(hosts).joins(desired));
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, desired.collections(), collection -> {
-            UUID uuid = live.get(collection.name());
-            if (uuid != null && collection.isSharded()) {
-                restoreBalancing(collection, uuid);
-            }
-        });
+        restoreBalancing(live);
         State.Frozen frozen = Objects.requireNonNull(
                 State.rows(hosts.control()).value(Rows.ONLY).orElseThrow().frozen());
         new DeferredIndexes(hosts.control()).carryOver(job.operation(), desired, deferrals.get(), live, frozen.at());
@@ -199,10 +194,22 @@ public final class MetadataRestorer {
         });
     }
 
-    private void restoreBalancing(Planned collection, UUID uuid) {
-        Sharding wanted = sharding(collection.source());
-        new Zones(hosts).set(collection.name(), wanted.zones());
-        new Balancing(hosts).restore(collection.name(), uuid, wanted.config());
+    private void restoreBalancing(Map<Name, UUID> live) {
+        Map<Name, Sharding> wanted = desired.collections().stream()
+                .filter(collection -> collection.isSharded() && live.containsKey(collection.name()))
+                .collect(Collectors.toMap(Planned::name, collection -> sharding(collection.source())));
+        if (wanted.isEmpty()) {
+            return;
+        }
+        Zones zones = new Zones(hosts);
+        Set<Name> zoned = zones.namesWithRanges();
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, wanted.entrySet(), collection -> {
+            if (zoned.contains(collection.getKey())
+                    || !collection.getValue().zones().isEmpty()) {
+                zones.set(collection.getKey(), collection.getValue().zones());
+            }
+        });
+        new Balancing(hosts).restore(live, Maps.transformValues(wanted, Sharding::config));
     }
 
     private static Sharding sharding(CollectionAt collection) {

@@ -1,5 +1,6 @@
 package cutline.restore.route;
 
+import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -27,11 +28,13 @@ import cutline.restore.fence.TransactionDrainer;
 import cutline.restore.fence.TransactionFence;
 import cutline.restore.fence.Tripwire;
 import cutline.restore.plan.Scope;
+import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.Target;
 import cutline.restore.protocol.Target.Delivery;
 import cutline.restore.schema.BuildAborter;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.RenameWait;
+import cutline.restore.schema.RoutingEntries.Rename;
 import cutline.restore.schema.Views;
 import cutline.restore.schema.Zones;
 import cutline.restore.ttl.TtlResumption;
@@ -40,6 +43,7 @@ import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -170,21 +174,41 @@ public record MongoTarget(Hosts hosts) implements Target {
         // The server will not rename over a name that has zone ranges.
         new Zones(hosts).clear(to, () -> LiveCatalog.holds(hosts.router(), from, incoming));
         new Zones(hosts).noteLeaving(from);
-        BsonDocument rename = Fields.of("renameCollection", from, "to", to, "collectionUUID", incoming);
-        if (outgoing != null) {
-            rename.putAll(Fields.of("dropTarget", outgoing));
-        }
-        try (BuildAborter _ = BuildAborter.start(
-                hosts, outgoing == null ? Map.of(from, incoming) : Map.of(from, incoming, to, outgoing))) {
+        Rename rename = new Rename(from, incoming, to, outgoing);
+        try (BuildAborter _ = LocalRenames.abortingBuilds(hosts, rename)) {
             new RenameWait(hosts, to, incoming)
-                    .during(() -> ddlEndpoint(from, to)
-                            .changeUnlessDone(
-                                    Server.ADMIN,
-                                    rename,
-                                    ErrorCodes.UUID_MISMATCH,
-                                    ErrorCodes.NAMESPACE_NOT_FOUND,
-                                    ErrorCodes.NAMESPACE_EXISTS));
+                    .during(() -> LocalRenames.send(ddlEndpoint(from, to), LocalRenames.command(rename)));
         }
+    }
+
+    @Override
+    public List<Swap> renameTogether(List<Swap> swaps) {
+        Map<Boolean, List<Swap>> together = swaps.stream().collect(Collectors.partitioningBy(Swap::goesTogether));
+        new ShardedRenames(hosts)
+                .perform(Lists.transform(together.getOrDefault(true, List.of()), MongoTarget::renameOf));
+        List<Swap> others = together.getOrDefault(false, List.of());
+        if (others.size() < Swap.MANY || !writesBlocked()) {
+            return others;
+        }
+        UnshardedRenames unsharded = new UnshardedRenames(hosts);
+        Predicate<Rename> isLocal = unsharded.isLocal();
+        Map<Boolean, List<Swap>> local = others.stream()
+                .collect(Collectors.partitioningBy(swap -> swap.leavesStaging() && isLocal.test(renameOf(swap))));
+        unsharded.perform(Lists.transform(local.getOrDefault(true, List.of()), MongoTarget::renameOf));
+        return local.getOrDefault(false, List.of());
+    }
+
+    @Override
+    public void finishRenames(Predicate<Name> staging) {
+        new ShardedRenames(hosts).finishLeftovers(staging);
+    }
+
+    private static Rename renameOf(Swap swap) {
+        return new Rename(
+                Objects.requireNonNull(swap.staging()),
+                Objects.requireNonNull(swap.incoming()),
+                swap.name(),
+                swap.outgoing());
     }
 
     @Override
@@ -219,7 +243,13 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public Map<UUID, UUID> movedSince(ClusterTime time, Set<UUID> collections) {
-        return new PrimaryMoves(hosts).copiesSince(time).of(collections);
+        Map<UUID, UUID> copies = new PrimaryMoves(hosts).copiesSince(time).of(collections);
+        if (!copies.isEmpty()) {
+            // A move amid ShardedRenames can take one shard's part of a sharded collection for a whole one.
+            hosts.config("collections", Fields.of("uuid", Fields.of("$in", copies.keySet())))
+                    .forEach(entry -> copies.remove(entry.getBinary("uuid").asUuid()));
+        }
+        return copies;
     }
 
     @Override

@@ -7,8 +7,11 @@ import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
@@ -52,9 +55,16 @@ public record Balancing(Hosts hosts) {
         return !Fields.flag(entry, PERMIT, true);
     }
 
-    /** {@code wanted} is the entry that the collection had at the time. */
-    public void restore(Name name, UUID uuid, BsonDocument wanted) {
-        set(Fields.of("_id", name, "uuid", uuid), SETTINGS, wanted);
+    /** {@code wanted} has the entry that each of the {@code live} collections had at the time. */
+    public void restore(Map<Name, UUID> live, Map<Name, BsonDocument> wanted) {
+        List<BsonDocument> edits = new ArrayList<>();
+        new RoutingEntries(hosts).all().forEach((name, present) -> {
+            BsonDocument then = wanted.get(name);
+            if (then != null && RoutingEntries.isOf(present, live.get(name))) {
+                edit(present, SETTINGS, then).ifPresent(edits::add);
+            }
+        });
+        hosts.fence().write(hosts.leadingPrimary(), edits);
     }
 
     /** Which of the {@link #SETTINGS} two entries of {@code config.collections} differ in. A missing one has its default. */
@@ -70,20 +80,24 @@ public record Balancing(Hosts hosts) {
 
     private void set(BsonDocument identity, List<String> settings, BsonDocument wanted) {
         for (BsonDocument present : hosts.config(TABLE, identity)) {
-            List<String> differing = settings.stream()
-                    .filter(setting -> !Objects.equals(wanted.get(setting), present.get(setting)))
-                    .toList();
-            if (!differing.isEmpty()) {
-                BsonDocument set = new BsonDocument();
-                set.putAll(Maps.filterKeys(wanted, differing::contains));
-                List<String> unset = differing.stream()
-                        .filter(setting -> !set.containsKey(setting))
-                        .toList();
-                hosts.fence()
-                        .write(
-                                hosts.leadingPrimary(),
-                                List.of(FencedEdit.update(new Name(Server.CONFIG, TABLE), present, set, unset)));
-            }
+            hosts.fence()
+                    .write(
+                            hosts.leadingPrimary(),
+                            edit(present, settings, wanted).stream().toList());
         }
+    }
+
+    /** Empty if {@code present} is as wanted. */
+    private static Optional<BsonDocument> edit(BsonDocument present, List<String> settings, BsonDocument wanted) {
+        List<String> differing = settings.stream()
+                .filter(setting -> !Objects.equals(wanted.get(setting), present.get(setting)))
+                .toList();
+        BsonDocument set = new BsonDocument();
+        set.putAll(Maps.filterKeys(wanted, differing::contains));
+        List<String> unset =
+                differing.stream().filter(setting -> !set.containsKey(setting)).toList();
+        return differing.isEmpty()
+                ? Optional.empty()
+                : Optional.of(FencedEdit.update(new Name(Server.CONFIG, TABLE), present, set, unset));
     }
 }

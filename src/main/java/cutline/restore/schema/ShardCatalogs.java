@@ -46,7 +46,7 @@ public record ShardCatalogs(
         return new ShardCatalogs(scope, tracked(hosts, scope), homes(hosts), byShard);
     }
 
-    static Map<String, String> homes(Hosts hosts) {
+    public static Map<String, String> homes(Hosts hosts) {
         return hosts.config("databases", new BsonDocument()).stream()
                 .collect(Collectors.toMap(home -> Fields.text(home, "_id"), home -> Fields.text(home, "primary")));
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonObjectId;
@@ -97,6 +98,19 @@ public record Zones(Hosts hosts) {
                 .map(range -> FencedEdit.insert(new Name(Server.CONFIG, TAGS), range))
                 .toList();
         hosts.fence().write(hosts.leadingPrimary(), missing);
+    }
+
+    public Set<Name> namesWithRanges() {
+        if (!hosts.isSharded()) {
+            return Set.of();
+        }
+        List<BsonDocument> pipeline = List.of(Fields.of("$group", Fields.of("_id", "$ns")));
+        return hosts
+                .leading()
+                .all(Server.CONFIG, Fields.of("aggregate", TAGS, "pipeline", pipeline, "cursor", Fields.of()))
+                .stream()
+                .map(found -> Name.parse(Fields.text(found, "_id")))
+                .collect(Collectors.toSet());
     }
 
     /** Deletes only ranges that were there while {@code stillDue} held, so a late call removes no newer ones. */

@@ -12,6 +12,8 @@ import cutline.mongo.Server;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.schema.RoutingEntries;
+import cutline.restore.schema.ShardRouting;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -76,21 +78,33 @@ final class ChunkWriter {
         if (bytes <= STEP_BYTES) {
             return;
         }
-        UUID uuid = hosts.config("collections", Fields.of("_id", staging)).stream()
+        BsonDocument entry = hosts.config("collections", Fields.of("_id", staging)).stream()
                 .findAny()
-                .orElseThrow(() -> new Failure("something else dropped " + staging))
-                .getBinary("uuid")
-                .asUuid();
+                .orElseThrow(() -> new Failure("something else dropped " + staging));
+        UUID uuid = RoutingEntries.uuidOf(entry);
         for (int step = 0; step < firstOfStep.size(); step++) {
             int from = firstOfStep.get(step);
             int to = end(firstOfStep, step);
-            Endpoint.retrying(() -> split(hosts, uuid, from, to));
+            if (Endpoint.retrying(() -> split(hosts, uuid, from, to))) {
+                nudgeShards(hosts, entry);
+            }
         }
-        awaitShardsCopies(hosts, staging);
+    }
+
+    /** A shard stores its copy of the ranges about as slowly as they are written, so it begins while the next step runs. */
+    private void nudgeShards(Hosts hosts, BsonDocument entry) {
+        BsonTimestamp newest = hosts.chunkVersion(RoutingEntries.uuidOf(entry));
+        for (int first : firstOfShard) {
+            ShardRouting shard = new ShardRouting(hosts.shard(wanted.get(first).shard()));
+            Thread.startVirtualThread(() -> shard.nudge(entry, newest));
+        }
     }
 
     /** An empty change waits until each shard has stored its copy of the ranges. Else the rename would, with writes blocked. */
-    private static void awaitShardsCopies(Hosts hosts, Name staging) {
+    void awaitShardsCopies(Hosts hosts, Name staging) {
+        if (bytes <= STEP_BYTES) {
+            return;
+        }
         try {
             hosts.router()
                     .change(staging.db(), Fields.of("collMod", staging.visible().collection()));

@@ -48,11 +48,20 @@ final class Stager {
 
     private final Zones zones;
     private final Balancing balancing;
+    private final Ranges ranges;
     private final String prefix;
     private final String zonePrefix;
     private final Supplier<Release> release;
 
-    Stager(RestoreContext job, String task) {
+    /** Which ranges a collection gets that has more than the server's own command can lay out. */
+    enum Ranges {
+        ALL,
+        /** See {@link ChunkWriter#firstRanges}. */
+        FIRST
+    }
+
+    Stager(RestoreContext job, String task, Ranges ranges) {
+        this.ranges = ranges;
         this.job = job;
         this.hosts = job.hosts();
 
@@ -143,7 +152,10 @@ final class Stager {
         if (key.hasOutlivedUniqueIndex()) {
             balancing.markUnique(staging);
         }
-        chunks.writeTheRest(hosts, staging);
+        if (ranges == Ranges.ALL) {
+            chunks.writeTheRest(hosts, staging);
+            chunks.awaitShardsCopies(hosts, staging);
+        }
     }
 
     /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */

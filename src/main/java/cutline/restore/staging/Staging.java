@@ -5,6 +5,8 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.control.AgentInfo;
+import cutline.control.LiveAgents;
 import cutline.mongo.Endpoint;
 import cutline.past.CollectionAt.Part;
 import cutline.past.Name;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,7 +49,36 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
 
     /** For the leader: creates the collections, empty, and then gives out {@link #task}. */
     public void create(TaskDispatcher dispatcher) {
-        Stager stager = new Stager(job, task);
+        create(dispatcher, Stager.Ranges.ALL);
+    }
+
+    /**
+     * The same, but it gives out the task before it writes the ranges of a collection that has very many, as a group's fill
+     * does not go by them. Call {@link #awaitRanges} before the switch.
+     */
+    public void createBesideTheFill(TaskDispatcher dispatcher) {
+        // A successor of an older release would take the ranges for complete.
+        boolean allCan = LiveAgents.of(job.context().control()).allSupport(AgentInfo.MANY_COLLECTIONS);
+        create(dispatcher, allCan ? Stager.Ranges.FIRST : Stager.Ranges.ALL);
+        forEachSharded((chunks, staging) -> chunks.writeTheRest(job.hosts(), staging));
+    }
+
+    /** It sends a command to every shard, so none may be restarting or taking files. */
+    public void awaitRanges() {
+        forEachSharded((chunks, staging) -> chunks.awaitShardsCopies(job.hosts(), staging));
+    }
+
+    private void forEachSharded(BiConsumer<ChunkWriter, Name> work) {
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE,
+                collections.stream()
+                        .filter(each -> each.isSharded() && !each.source().isCapped())
+                        .toList(),
+                each -> work.accept(new ChunkWriter(each.ranges()), each.staging(job.operation())));
+    }
+
+    private void create(TaskDispatcher dispatcher, Stager.Ranges ranges) {
+        Stager stager = new Stager(job, task, ranges);
         if (!dispatcher.hasStarted(task)) {
             job.heldLease().note("creating staging collections");
             HomeMoves.of(job, collections)

@@ -63,6 +63,9 @@ public abstract class StagingRoute implements Route {
         stage(dispatcher);
         new Evidence(job).ofStaging(howFilled(dispatcher));
         metadata.prepare();
+        if (blocksWrites()) {
+            new RenameChoice(job).prepare();
+        }
         preflight.oncePrepared(dispatcher);
     }
 
@@ -77,8 +80,9 @@ public abstract class StagingRoute implements Route {
                 .save(job.context().control());
         preflight.atLastMoment(dispatcher);
         Map<Name, UUID> live = job.target().collections(scope::touches);
-        return Swap.replacing(
+        List<Swap> swaps = Swap.replacing(
                 Maps.filterKeys(live, name -> name.ordinary() && scope.covers(name)), staged(dispatcher, live));
+        return blocksWrites() ? new RenameChoice(job).applyTo(swaps) : swaps;
     }
 
     @Override

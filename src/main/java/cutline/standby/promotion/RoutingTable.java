@@ -13,7 +13,6 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
-import cutline.mongo.ShardVersion;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.FencedEdit;
@@ -21,6 +20,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.ShardRouting;
 import cutline.restore.schema.TtlRules;
 import cutline.standby.protocol.StandbyState;
 import java.nio.charset.StandardCharsets;
@@ -39,7 +39,6 @@ import org.bson.BsonDocument;
 import org.bson.BsonMaxKey;
 import org.bson.BsonMinKey;
 import org.bson.BsonObjectId;
-import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.types.ObjectId;
 
@@ -52,7 +51,6 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
     static final String CHUNKS = "chunks";
     static final String PLACEMENTS = "placementHistory";
 
-    private static final BsonString UNKNOWN_VERSION = new BsonString("UNKNOWN");
     private static final int OBJECT_ID_BYTES = 12;
     private static final int CHUNKS_AT_ONCE = 1000;
     private static final int COMMANDS_AT_ONCE = 8;
@@ -163,13 +161,7 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
                                 || withOrphans.contains(planned.source().uuid())
                                 // Expiry may be reading the routing table of a moment ago.
                                 || !TtlRules.rulesOf(planned.source()).isEmpty()
-                                || holdsVersionOf(primary, planned.name()));
-    }
-
-    /** One that holds none asks the config group before it serves any router, as after a restart. */
-    private static boolean holdsVersionOf(Endpoint primary, Name name) {
-        return !UNKNOWN_VERSION.equals(
-                primary.run(Server.ADMIN, Fields.of("getShardVersion", name)).get("global"));
+                                || new ShardRouting(primary).holdsVersionOf(planned.name()));
     }
 
     /**
@@ -180,10 +172,7 @@ public record RoutingTable(Hosts hosts, DesiredState desired, StandbyState state
         Parallel.forEach(Hosts.SIDE_BY_SIDE, tracked().filter(due).toList(), planned -> {
             int last = Lists.transform(rangesOf(planned), CollectionAt.Chunk::shard)
                     .lastIndexOf(shard);
-            BsonDocument find = Fields.of(
-                    "find", planned.name().collection(), "filter", Fields.of("_id", new BsonObjectId()), "limit", 1);
-            find.putAll(ShardVersion.of(entryOf(planned), last < 0 ? new BsonTimestamp() : versionOf(last)));
-            primary.all(planned.name().db(), find);
+            new ShardRouting(primary).teach(entryOf(planned), last < 0 ? new BsonTimestamp() : versionOf(last));
         });
     }
 

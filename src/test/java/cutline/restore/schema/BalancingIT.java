@@ -14,6 +14,7 @@ import cutline.mongo.Rejected;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonMinKey;
@@ -41,13 +42,13 @@ class BalancingIT {
             hosts.router().change("admin", Fields.of("shardCollection", name, "key", Fields.of("k", 1)));
 
             balancing.pin(name);
-            balancing.restore(name, UUID.randomUUID(), new BsonDocument());
+            balancing.restore(Map.of(name, UUID.randomUUID()), Map.of(name, new BsonDocument()));
             assertThatThrownBy(() -> move(hosts, name))
                     .isInstanceOfSatisfying(
                             MongoException.class, e -> assertThat(e.getCode()).isEqualTo(CONFLICTING_OPERATION));
             assertThat(owner(hosts, name)).isEqualTo("shard0");
 
-            balancing.restore(name, uuid(hosts, name), new BsonDocument());
+            balancing.restore(Map.of(name, uuid(hosts, name)), Map.of(name, new BsonDocument()));
             move(hosts, name);
             assertThat(owner(hosts, name)).isEqualTo("shard1");
         }

@@ -1,0 +1,249 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.ReadPreference;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.restore.protocol.Swap;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * A switch of so many sharded collections that it does without the server's coordinator. At the time to restore, each has its
+ * lower half on the first shard. {@code -Dmongodb=VERSION} is another server.
+ */
+class RenamesTogetherIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final List<String> NAMES =
+            IntStream.range(0, Swap.MANY).mapToObj(number -> "c" + number).toList();
+    private static final int DOCUMENTS = 10;
+
+    private static Sandbox sandbox;
+    private static Rewinding shop;
+    private static Restoring cluster;
+    private static Snapshot good;
+
+    @BeforeAll
+    static void start() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2)
+                .members(Integer.getInteger("members", 2))
+                .routers(2)
+                .version(System.getProperty("mongodb", ClusterSpec.DEFAULT_VERSION))
+                .testCommands()
+                .snapshotHistory(Duration.ofMinutes(30)));
+        shop = Rewinding.in(sandbox, "shop");
+        cluster = shop.restoring();
+        IntStream.range(0, 2)
+                .forEach(
+                        shard -> shop.admin("{addShardToZone: '%s', zone: 'z%d'}".formatted(shop.shard(shard), shard)));
+        Parallel.forEach(8, NAMES, name -> {
+            zone(name, "{$minKey: 1}", "5", "'z0'");
+            zone(name, "5", "{$maxKey: 1}", "'z1'");
+            shop.shardByK(name);
+            if (!name.equals("c0")) {
+                zone(name, "{$minKey: 1}", "5", "null");
+                zone(name, "5", "{$maxKey: 1}", "null");
+            }
+            shop.insert(name, DOCUMENTS, "{_id: %1$d, k: %1$d}"::formatted);
+            shop.insert("plain_" + name, 1, "{_id: %d}"::formatted);
+        });
+        shop.admin("{balancerStop: 1}");
+        Rewinding.backedUp(sandbox);
+        good = shop.remember();
+    }
+
+    @Test
+    void staleRoutersAreTurnedAwayWhateverEachNameHadBecome() {
+        shop.move("c1", 5, 8, 0, false);
+        List.of("c2", "c3", "c4").forEach(name -> shop.collection(name).drop());
+        shop.admin("{shardCollection: 'shop.c2', key: {other: 'hashed'}}");
+        shop.insert("c3", 1, "{_id: %d}"::formatted);
+        shop.update("plain_c0", "{}", "{$set: {spoiled: true}}");
+        Snapshot wrecked = shop.remember();
+        MongoClient stale = sandbox.cluster().routers().getLast().client();
+        NAMES.forEach(name -> List.of(ReadPreference.primary(), ReadPreference.secondaryPreferred())
+                .forEach(from -> count(stale, name, from)));
+        long coordinated = coordinatedRenames();
+
+        String remarks = cluster.restore(good).getString("reason");
+
+        // Each of these is the router's first request for its collection.
+        Await.until("the secondaries", RenamesTogetherIT::secondariesHaveAll);
+        for (String name : List.of("c1", "c3")) {
+            assertThat(count(stale, name, ReadPreference.secondaryPreferred())).isEqualTo(DOCUMENTS);
+        }
+        for (String name : List.of("c2", "c4", "c5")) {
+            assertThat(count(stale, name, ReadPreference.primary())).isEqualTo(DOCUMENTS);
+        }
+        assertThat(coordinatedRenames()).isEqualTo(coordinated);
+        assertThat(remarks).doesNotContain("cannot be undone");
+        assertRestored();
+        shop.move("c1", 0, 2, 1, true);
+        assertThat(shop.collection("c1").countDocuments()).isEqualTo(DOCUMENTS);
+
+        Snapshot afterwards = shop.remember();
+        cluster.restore(wrecked);
+        cluster.assertHolds(wrecked);
+        cluster.restore(afterwards);
+        cluster.assertHolds(afterwards);
+    }
+
+    @Test
+    void aSuccessorFinishesWhatOnlyOneShardHasFollowed() {
+        spoil();
+        Cli.Running restore;
+        try (Trap trap = Trap.on(sandbox.cluster().shard(1).primary().client(), "renameCollection")) {
+            restore = cluster.start(good);
+            trap.awaitHits(1);
+            assertThat(unfinished()).isEqualTo(NAMES.size());
+            for (Node member : sandbox.cluster().config().members()) {
+                sandbox.agent(member).kill();
+            }
+        }
+        sandbox.cluster().config().members().forEach(member -> sandbox.startAgent(member, AgentSpec.beside(member)));
+
+        restore.await().succeeded();
+
+        assertRestored();
+    }
+
+    @Test
+    void aRefusalInTheMiddleFailsTheRestoreAndLeavesTheShardsAgreeing() {
+        spoil();
+        sandbox.cluster().shard(1).primary().admin(Document.parse("""
+                {configureFailPoint: 'failCommand', mode: {times: 1},
+                 data: {failCommands: ['renameCollection'], errorCode: 8, appName: 'cutline'}}"""));
+
+        Cli.Result failed = cluster.attempt(good);
+
+        assertThat(failed.status()).isEqualTo(1);
+        assertThat(failed.json().getString("reason")).contains("mixed state");
+        assertAgreement();
+        cluster.restore(good);
+        assertRestored();
+    }
+
+    @Test
+    void aFailureBeforeAnyIsDecidedLetsTheOldCollectionsMigrateAgain() {
+        spoil();
+        sandbox.cluster().config().primary().admin(Document.parse("""
+                {configureFailPoint: 'failCommand', mode: {times: 1},
+                 data: {failCommands: ['insert'], namespace: 'config.placementHistory', errorCode: 8, appName: 'cutline'}}"""));
+
+        assertThat(cluster.attempt(good).status()).isEqualTo(1);
+
+        assertAgreement();
+        shop.move("c7", 1, 2, 1, true);
+        cluster.restore(good);
+        assertRestored();
+    }
+
+    @Test
+    void aRunningMigrationPutsNothingIntoTheRestoredCollection() {
+        shop.insert("c6", 3, i -> "{_id: 'later%d', k: 3}".formatted(i));
+        Node recipient = sandbox.cluster().shard(1).primary();
+        Document hold = new Document("configureFailPoint", "migrateThreadHangAtStep3");
+        long hits = recipient
+                .admin(new Document(hold).append("mode", "alwaysOn"))
+                .get("count", Number.class)
+                .longValue();
+        CompletableFuture<Void> migration = CompletableFuture.runAsync(() -> shop.move("c6", 3, 4, 1, false));
+        Cli.Running restore;
+        try {
+            recipient.admin(new Document("waitForFailPoint", "migrateThreadHangAtStep3")
+                    .append("timesEntered", hits + 1)
+                    .append("maxTimeMS", Await.PATIENCE.toMillis()));
+            restore = cluster.start(good);
+            Await.until(
+                    "the old collections to be frozen",
+                    () -> cluster.config("collections").toString().contains("cutlineReplacedBy"));
+            assertThat(unfinished()).isZero();
+        } finally {
+            recipient.admin(new Document(hold).append("mode", "off"));
+        }
+
+        restore.await().succeeded();
+
+        assertThatThrownBy(migration::join).isNotNull();
+        assertRestored();
+        assertThat(collection(recipient.client(), "c6").countDocuments()).isEqualTo(DOCUMENTS / 2);
+    }
+
+    private static void zone(String name, String min, String max, String zone) {
+        shop.admin("{updateZoneKeyRange: 'shop.%s', min: {k: %s}, max: {k: %s}, zone: %s}"
+                .formatted(name, min, max, zone));
+    }
+
+    private static void spoil() {
+        NAMES.forEach(name -> shop.update(name, "{}", "{$set: {spoiled: true}}"));
+    }
+
+    private static void assertRestored() {
+        cluster.assertHolds(good);
+        assertAgreement();
+    }
+
+    private static void assertAgreement() {
+        assertThat(unfinished()).isZero();
+        assertThat(shop.run("{checkMetadataConsistency: 1}")
+                        .getDocument("cursor")
+                        .getArray("firstBatch"))
+                .isEmpty();
+        List<BsonDocument> entries = cluster.config("collections");
+        assertThat(entries).noneMatch(entry -> entry.containsKey("allowMigrations"));
+        assertThat(cluster.config("chunks"))
+                .allMatch(chunk ->
+                        entries.stream().anyMatch(entry -> entry.get("uuid").equals(chunk.get("uuid"))));
+    }
+
+    private static boolean secondariesHaveAll() {
+        return sandbox.cluster().shards().stream()
+                .map(shard -> shard.primary()
+                        .admin(new Document("appendOplogNote", 1)
+                                .append("data", new Document("test", 1))
+                                .append(
+                                        "writeConcern",
+                                        new Document("w", shard.members().size()))))
+                .noneMatch(reply -> reply.containsKey("writeConcernError"));
+    }
+
+    private static long unfinished() {
+        return cluster.config("collections").stream()
+                .filter(entry -> entry.containsKey("cutlineRename"))
+                .count();
+    }
+
+    private static long coordinatedRenames() {
+        return Menagerie.collection(cluster.client(), "config", "changelog")
+                .countDocuments(Fields.of("what", "renameCollection.start"));
+    }
+
+    private static long count(MongoClient router, String name, ReadPreference from) {
+        return collection(router, name).withReadPreference(from).countDocuments();
+    }
+
+    private static MongoCollection<BsonDocument> collection(MongoClient client, String name) {
+        return Menagerie.collection(client, "shop", name);
+    }
+}
