@@ -243,7 +243,7 @@ public final class FilesRoute extends StagingRoute {
                     Hosts.SIDE_BY_SIDE,
                     terms.get().toWrite(job),
                     new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
-Parallel.forEach(2, List.of(staging()::awaitRanges, comparing), Runnable::run);
+            Parallel.forEach(2, List.of(staging()::awaitRanges, comparing), Runnable::run);
         }
 
         @Override
