@@ -509,6 +509,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 
 ## A report, a right or a typed value was wrong
 
+- [A restore by files called loaded collections written](loaded-collections-called-written.md)
 - [A rewind spoilt the forecast for files](rewind-spoils-forecast.md)
 - [With a shard gone, `restore` blamed the config group](lost-shard-is-not-named.md)
 - [The API server rejected the fragment in the Kubernetes page](kubernetes-fragment-rejected.md)
