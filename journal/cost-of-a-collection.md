@@ -13,15 +13,15 @@ These are 2,000 collections with four indexes and 79 MB in all, on a filesystem 
 
 | | Before | Batches, beside the build | Also renames together |
 |---|---|---|---|
-| Commands to the shard, for each collection | 24.2 | 10.8 | TENANTS1 |
-| Commands to the config group | 8.3 | 6.3 | TENANTS2 |
-| Waits for a majority, of those | 4.9 | 2.2 | TENANTS3 |
-| The shard server's core-ms | 42 | 32 | TENANTS4 |
-| The config server's | 7 | 4 | TENANTS5 |
-| The agents', without the compiler | 53 and 65 | 49 | TENANTS6 |
-| Wall ms, with the fixed costs | 32 and 33 | 31 | TENANTS7 |
+| Commands to the shard, for each collection | 24.2 | 10.8 | 11.1 |
+| Commands to the config group | 8.3 | 6.3 | 3.0 |
+| The agents' waits for a majority on the shard | 4.9 | 2.2 | 1.2 |
+| The shard server's core-ms | 42 | 32 | 34 |
+| The config server's | 7 | 4 | 3 |
+| The agents', without the compiler | 53 and 65 | 49 | 40 |
+| Wall ms, with the fixed costs | 32 and 33 | 31 | 60, at a load average of 290, and the server was stopped twice |
 
-The changes, each with what it removes:
+The renames themselves took 2.9 s before the last change, and 1.5 s after it. These are the changes, each with what it removes:
 
 | Change | Removes, for each collection |
 |---|---|

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -212,8 +213,9 @@ public record RoutingEntries(Hosts hosts) {
     private void allowMigrations(List<BsonDocument> entries, String mark) {
         BsonDocument allowing = Fields.of("$unset", Fields.of(mark, 1, ALLOW_MIGRATIONS, 1));
         for (List<BsonDocument> some : Lists.partition(entries, IN_A_TRANSACTION)) {
-            Set<BsonValue> marks = new HashSet<>(Lists.transform(some, entry -> entry.get(mark)));
-            BsonDocument named = Fields.of("_id", among(Lists.transform(some, entry -> entry.get("_id"))));
+            Set<BsonValue> marks =
+                    new HashSet<>(Lists.transform(some, entry -> Objects.requireNonNull(entry.get(mark))));
+            BsonDocument named = Fields.of("_id", among(Lists.transform(some, entry -> Fields.text(entry, "_id"))));
             inTransaction(session -> changeWithVersion(
                     session,
                     read(session, named, some.size()).values().stream()

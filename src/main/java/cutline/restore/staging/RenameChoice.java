@@ -20,6 +20,7 @@ import cutline.restore.schema.ShardRouting;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -39,9 +40,7 @@ public record RenameChoice(RestoreContext job) {
         fresh.removeAll(new RoutingEntries(job.hosts()).all().keySet());
         Map<String, String> homes = ShardCatalogs.homes(job.hosts());
         Multimap<String, Name> byHome = ArrayListMultimap.create();
-        fresh.stream()
-                .filter(name -> homes.containsKey(name.db()))
-                .forEach(name -> byHome.put(homes.get(name.db()), name));
+        fresh.forEach(name -> Optional.ofNullable(homes.get(name.db())).ifPresent(home -> byHome.put(home, name)));
         Parallel.forEach(
                 Hosts.GROUPS_AT_ONCE,
                 byHome.keySet(),
