@@ -54,3 +54,22 @@ Merging the live collection's ranges beforehand was rejected, as a restore that 
 ## Dating a drop
 This came up beside it. `history` took a drop's time from the shard's catalog, while a restore counts it from the coordinator's point of no return, some
 oplog entries earlier. So the time just before `history`'s "deleted" had no collection. `history` now also looks at each step of a coordinator that names the collection or its database.
+
+## Where 100,000 ranges spent a restore by files
+Into an empty cluster of two one-member shards, such a restore took 33 to 45 s, and 69 s in an earlier run. These are single runs at a load average of 200 to 300. A recording of the leader's waits gave, for the run of 45 s:
+
+| Seconds | Step | Now |
+|---|---|---|
+| 4 | The command starts and checks | The same |
+| 7 | The config server inserts the ranges, 10,000 in a transaction | Beside the groups' builds and restarts |
+| About 5 | The leader makes each bound's hash a long, and does so again at every use of the list. That was a third of its processor time | Only for a bound that is not one already |
+| 6 | Each shard stores its copy of the ranges | It begins after each transaction, and is waited for once the groups are ready |
+| 7 | The groups define their indexes, restart and arm. They had waited for all of the above | They no longer wait |
+| 2 | The ranges are compared with the plan | Beside the wait for the shards' copies |
+| 1 | The rename | The same |
+
+The first restart came after 16 s in place of 23 to 31, and the restore took 32 s. The agents used 33 core-seconds in place of 39 and 47. The changes were not timed one by one.
+The shards' servers used 27 core-seconds in place of 17 and 18, as with so little data the restart cuts their copy short, and they store it again. A real shard builds for minutes, so there all of this passes before its restart.
+
+What is left is the server's own work, of about 70 µs a range on the config server and 60 on each shard. So 300,000 ranges compute to about 40 s beside the builds. They were not run again.
+The transactions are not sent side by side: a shard reads only the ranges that are newer than the newest it has, so one that committed late would be missed.
