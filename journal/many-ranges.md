@@ -61,7 +61,7 @@ Into an empty cluster of two one-member shards, such a restore took 33 to 45 s, 
 | Seconds | Step | Now |
 |---|---|---|
 | 4 | The command starts and checks | The same |
-| 7 | The config server inserts the ranges, 10,000 in a transaction | Beside the groups' builds and restarts |
+| 7 | The config server inserts the ranges, 10,000 in a transaction | Beside the groups' builds and restarts. Only a load of that collection waits for them |
 | About 5 | The leader makes each bound's hash a long, and does so again at every use of the list. That was a third of its processor time | Only for a bound that is not one already |
 | 6 | Each shard stores its copy of the ranges | It begins after each transaction, and is waited for once the groups are ready |
 | 7 | The groups define their indexes, restart and arm. They had waited for all of the above | They no longer wait |

@@ -59,7 +59,9 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
 
     /** The same, but a majority has them only once it has a later write. */
     public void buildOnPrimary(List<BsonDocument> specs, BsonValue commitQuorum) {
-        group.change(name.db(), withoutQuorum(specs).append("commitQuorum", commitQuorum).append("writeConcern", Fields.of("w", 1)));
+        group.change(
+                name.db(),
+                withoutQuorum(specs).append("commitQuorum", commitQuorum).append("writeConcern", Fields.of("w", 1)));
     }
 
     BsonDocument creating(List<BsonDocument> specs) {

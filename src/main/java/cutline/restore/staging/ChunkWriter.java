@@ -14,6 +14,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.schema.RoutingEntries;
 import cutline.restore.schema.ShardRouting;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -32,6 +33,7 @@ import org.bson.BsonTimestamp;
  */
 final class ChunkWriter {
     private static final String CHUNKS = "chunks";
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
     private static final int STEP_BYTES = 2 << 20;
     /** All that a chunk's document holds beside its bounds, roughly. */
     private static final int CHUNK_BYTES = 200;
@@ -89,6 +91,24 @@ final class ChunkWriter {
                 nudgeShards(hosts, entry);
             }
         }
+    }
+
+    /**
+     * For a group that is about to load {@code copy}, while the leader may still be writing. A shard logs a write to a range that
+     * it does not own as a migration's, and the watch over staging would pass over a client's.
+     */
+    void awaitWritten(StagingCopy copy) {
+        if (bytes <= STEP_BYTES) {
+            return;
+        }
+        Hosts hosts = copy.job().hosts();
+        RoutingEntries entries = new RoutingEntries(hosts);
+        // With none, it has been dropped, and the load will say so.
+        while (entries.countRanges(List.of(copy.uuid())).values().stream().anyMatch(count -> count < wanted.size())) {
+            copy.job().heldLease().pause(LOOK_EVERY);
+        }
+        hosts.config("collections", Fields.of("uuid", copy.uuid()))
+                .forEach(entry -> new ShardRouting(copy.group()).nudge(entry, hosts.chunkVersion(copy.uuid())));
     }
 
     /** A shard stores its copy of the ranges about as slowly as they are written, so it begins while the next step runs. */

@@ -59,6 +59,7 @@ final class CollectionFill {
 
     /** A majority holds it all only once {@code barrier} has been awaited. */
     void insertAll(Barrier barrier, Supplier<BsonValue> commitQuorum) {
+        new ChunkWriter(copy.planned().ranges()).awaitWritten(copy);
         copy.dropStandIns();
         if (indexesComeFirst && !specs.isEmpty()) {
             copy.indexes().buildOnPrimary(specs, commitQuorum.get());

@@ -53,8 +53,8 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     }
 
     /**
-     * The same, but it gives out the task before it writes the ranges of a collection that has very many, as a group's fill
-     * does not go by them. Call {@link #awaitRanges} before the switch.
+     * The same, but it gives out the task before it writes the ranges of a collection that has very many, as files
+     * do not go by them. Call {@link #awaitRanges} before the switch.
      */
     public void createBesideTheFill(TaskDispatcher dispatcher) {
         // A successor of an older release would take the ranges for complete.
