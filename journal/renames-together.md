@@ -69,4 +69,4 @@ Unsharded collections were already renamed on their shard, but each first asked 
 - A change stream sees a rename from each shard, where the coordinator hides all but one.
 - The role needs six more privileges. With older roles, the server renames as before.
 - No lock keeps `movePrimary` out. One that is running is waited for. One that begins between the second step and the fourth can take a shard's copy for an unsharded collection, and the proof then fails the restore. That case was reasoned out, and not run.
-- It writes tables that MongoDB documents as internal. `RenamesTogetherIT` takes `-Dmongodb=VERSION`, and should be run on each new release of the server.
+- It writes tables that MongoDB documents as internal. `RenamesTogetherIT` takes `-Dmongodb=VERSION`, and should be run on each new release of the server. It passed on 7.0 and 8.0. On 8.3, with a config shard, only its test of stale routers was run, and passed.
