@@ -45,7 +45,7 @@ Each note holds a random id, so it should cost about 20 bytes for each session i
 `RebuildIT` loses one shard of three, with logins. Its lost seconds hold migrations both ways, an index build, a new sharded collection, a drop, a rename and transactions, and it dies with a migration and two transactions in flight.
 `RebuildFaultsIT` has three members, a survivor, a cancel, killed agents and a member that stays away. `scripts/check --opening rebuild` does it under clients, with a random fault.
 
-`RebuildIT` has passed on MongoDB 8.0 and 8.3. The checker's step has run once, on seed 1 with 8.0: 1,475 writes under migrations, a killed agent, and no violation. More seeds are the first thing to run.
+`RebuildIT` has passed on MongoDB 7.0, 8.0 and 8.3, and `RebuildFaultsIT` on 7.0 and 8.0. The checker's step has run once, on seed 1 with 8.0: 1,475 writes under migrations, a killed agent, and no violation. More seeds are the first thing to run.
 
 ## What remains
 
