@@ -592,3 +592,4 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`StuckTransactionIT` failed in one of four full runs, and hung](stuck-transaction-test-flaked.md)
 - [Two random tests raced MongoDB itself](tests-race-the-server.md)
 - [`scripts/fleet` deleted `/dev/null`](fleet-deletes-dev-null.md)
+- [A save raced the end of a shared build](save-races-the-end-of-a-build.md)

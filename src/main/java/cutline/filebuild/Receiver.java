@@ -108,12 +108,13 @@ final class Receiver implements Destination, AutoCloseable {
 
     /** Its collections, in the order of their layouts, once no stretch is missing. Parts that come later are dropped. */
     List<CollectionBuild> complete() {
-        writing.writeLock().lock();
-        try {
+        // The thread that brought the last stretch may still be saving, and a save deletes the files that it does not
+        // name.
+        synchronized (this) {
             checkState(missing.isEmpty(), "%s stretches have not been built", missing.size());
-        } finally {
-            writing.writeLock().unlock();
         }
+        writing.writeLock().lock();
+        writing.writeLock().unlock();
         return layouts.keySet().stream().map(this::collection).toList();
     }
 

@@ -8,11 +8,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
 import cutline.base.Parallel;
 import cutline.base.SystemClock;
 import cutline.filebuild.FileBuild.Means;
 import cutline.filebuild.peers.Peers;
+import cutline.filebuild.share.Changes;
 import cutline.store.ForwardingStore;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
@@ -21,10 +23,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -158,6 +163,38 @@ class SharedBuildTest {
         Parallel.forEach(2, List.of(0, 2), member -> build(request, member, store, () -> true));
 
         requireParcels(1, build(request, 1, store, () -> group.stretchBytesTo(1) > 0), alone);
+    }
+
+    @Test
+    void noTableIsFinishedWhileTheThreadThatBroughtTheLastStretchIsSaving() {
+        BuildRequest request = storedParcels(store, _ -> {});
+        CountDownLatch isSaving = new CountDownLatch(1);
+        CountDownLatch maySave = new CountDownLatch(1);
+        AtomicReference<Thread.State> finisher = new AtomicReference<>();
+        BuildSchedule schedule = (context, builder, usual) -> {
+            List<PlannedStretch> last = List.of(usual.stretches().getLast());
+            try (Receiver receiver =
+                    new Receiver(context, Map.of(0, usual.layoutOf(0)), last, new Offers(1 << 20, new Changes()), _ -> {
+                        isSaving.countDown();
+                        Uninterruptibles.awaitUninterruptibly(maySave);
+                    })) {
+                Thread bringing = Thread.ofPlatform().start(() -> builder.build(last, receiver));
+                Uninterruptibles.awaitUninterruptibly(isSaving);
+                Thread finishing = Thread.ofPlatform().start(receiver::complete);
+                do {
+                    finisher.set(finishing.getState());
+                } while (finisher.get() != Thread.State.BLOCKED && finisher.get() != Thread.State.TERMINATED);
+                maySave.countDown();
+                List.of(bringing, finishing).forEach(Uninterruptibles::joinUninterruptibly);
+            }
+            throw new Killed();
+        };
+
+        assertThatThrownBy(new FileBuild(
+                        request, store, folderOf(1), means(), new BuildMeter(), Peers.NONE, _ -> schedule)::run)
+                .isInstanceOf(Killed.class);
+
+        assertThat(finisher.get()).isEqualTo(Thread.State.BLOCKED);
     }
 
     /** Its store stands for a fold that goes wrong: one document in a hundred differs, and all checksums are sound. */
