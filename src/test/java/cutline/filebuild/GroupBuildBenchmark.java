@@ -181,7 +181,10 @@ public final class GroupBuildBenchmark {
             } else if (built.isEmpty()) {
                 continue;
             }
-            return new Ended(built, (System.nanoTime() - start) / 100_000_000 / 10.0, used.toMillis() / 100 / 10.0);
+            return new Ended(
+                    built,
+                    Math.round((System.nanoTime() - start) / 1e8) / 10.0,
+                    Math.round(used.toMillis() / 100.0) / 10.0);
         }
     }
 

@@ -60,7 +60,7 @@ class SharedBuildTest {
     private static final class Killed extends RuntimeException {}
 
     /** What befalls all that member 0 sends, from some point on. */
-    private enum Fault {
+    enum Fault {
         CLOSED_PORT,
         SLOW_LINK,
         FROZEN,

@@ -3,6 +3,7 @@ package cutline.rebuild;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.google.errorprone.annotations.FormatMethod;
 import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoCollection;
 import cutline.kit.Lab;
@@ -58,6 +59,7 @@ record Disaster(Sandbox sandbox) {
         return sandbox.cli().with("CUTLINE_CLUSTER", cluster().uri(Access.RESTORE));
     }
 
+    @FormatMethod
     Document admin(String command, Object... values) {
         return cluster().admin(Document.parse(command.formatted(values)));
     }

@@ -163,11 +163,11 @@ class TlsPeersTest {
         a.learn(b.card());
         b.learn(a.card());
         for (int i = 0; i < 100; i++) {
-            try (Socket rubbish = new Socket(Ports.HOST, port)) {
+            try (Socket rubbish = new Socket(InetAddress.ofLiteral(Ports.HOST), port)) {
                 rubbish.getOutputStream().write(QUESTION);
             }
         }
-        try (Socket _ = new Socket(Ports.HOST, port)) {
+        try (Socket _ = new Socket(InetAddress.ofLiteral(Ports.HOST), port)) {
             assertThat(b.ask(0, QUESTION)).isEqualTo(QUESTION);
         }
         assertThat(answered).hasValue(1);
