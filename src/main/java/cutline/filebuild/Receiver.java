@@ -110,11 +110,16 @@ final class Receiver implements Destination, AutoCloseable {
     List<CollectionBuild> complete() {
         // The thread that brought the last stretch may still be saving, and a save deletes the files that it does not
         // name.
+        int left;
         synchronized (this) {
-            checkState(missing.isEmpty(), "%s stretches have not been built", missing.size());
+            left = missing.size();
         }
         writing.writeLock().lock();
-        writing.writeLock().unlock();
+        try {
+            checkState(left == 0, "%s stretches have not been built", left);
+        } finally {
+            writing.writeLock().unlock();
+        }
         return layouts.keySet().stream().map(this::collection).toList();
     }
 
