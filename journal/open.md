@@ -15,7 +15,8 @@ These were chosen by reasoning, and not by trial.
 | One unique key on two shards | The build gives that index up. The server tries it, and then builds a plain one | Making every index plain would hide the clash |
 | A filter | The matches are inserted | A filter inside the build would be faster when most documents match. But then one can open the whole collection |
 | Read-only | A login with `readAnyDatabase`, made last | A restart in a read-only mode costs a start, and would keep us from deleting what is erased later |
-| An erasure while it serves | It looks every 10 s, and deletes the documents | Stopping would end every session in a cluster that erases often |
+| What kind of server? | A standalone one, which keeps no history | A replica set of one, as in a drill, [gave erased documents](bugs/open-gives-erased-document.md) |
+| An erasure while it serves | It looks every 10 s, deletes the documents, and ends the open cursors | Stopping would end every session in a cluster that erases often |
 | `kill -9` | One shell kills the server, and another deletes the files. Each run has its own folder, so a late sweep cannot hit the next | The drill left its files for the next run, and there may be no next `open` |
 
 A document whose `_id` is not its first field goes in by `applyOps`, which replaces whatever has that id without a word. So `PieceLoad` looks before such an insert, while no other batch is under way.
@@ -31,4 +32,4 @@ The two took turns on one store, at commit 661e2d17. Other work kept the machine
 | 2 | 111.6 | 36.7 | 43 | 28.2 |
 | 3 | 36.0 | 29.1 | 20 | 25.7 |
 
-`open` was the shorter each time, as it has no lock, staging or switch. That store has one shard. Several shards, `--where` and twins have been tested, and not timed.
+`open` was the shorter each time, as it has no lock, staging or switch. Its server was then a replica set. That store has one shard. Several shards, `--where` and twins have been tested, and not timed.

@@ -104,6 +104,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A restore showed erased documents, and some returned for good](restore-shows-erased-documents.md)
 - [A valid SAS token reached `status`](token-in-status.md)
 - [A mistaken `--password` was echoed](unknown-option-echoes-password.md)
+- [`open` still gave a document that was erased while it ran](open-gives-erased-document.md)
 
 ## One collection was taken for another, or lost behind a new UUID or name
 
@@ -325,6 +326,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A time series in MongoDB 9.0's form was stored wrongly](unknown-release-or-form.md)
 - [A restored view made a chain too large to read](view-chain-too-large.md)
 - [Times with a wrong catalog were restored](wrong-catalog-restores.md)
+- [`open` lacked a deferred index, and did not say so](open-lacks-deferred-index.md)
 
 ## A member, an election or a cut network
 

@@ -254,8 +254,9 @@ public final class LocalRestore {
                 requests.remove(each.name());
             }
         });
-        ClusterTime prepared =
-                program.seeds() ? ClusterTime.MIN : server.hosts().leading().awaitMajority();
+        ClusterTime prepared = program.standalone()
+                ? ClusterTime.MIN
+                : server.hosts().leading().awaitMajority();
         server.stop();
         folder.write(() -> swap(files, prepared));
         server.start();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@code mongod} on this machine whose files Cutline can write.
  *
+ * @param standalone whether it runs outside a replica set, and so keeps no oplog and no earlier version of a document
  * @param seedLayout null unless its data folder is to become a member's. It then has that member's options for where files
  *     lie, runs standalone so that nothing in the folder has a time, and gives each collection its stored UUID
  */
@@ -27,6 +28,7 @@ public record MongodProgram(
         String command,
         Release release,
         String compressor,
+        boolean standalone,
         @Nullable List<String> seedLayout) {
     private static final String USUAL_COMPRESSOR = "snappy";
     private static final Pattern VERSION = Pattern.compile("^db version v(\\d+\\.\\d+\\.\\d+)", Pattern.MULTILINE);
@@ -47,11 +49,15 @@ public record MongodProgram(
         Writable.whyNotServer(version.group(1)).ifPresent(why -> {
             throw new Refused(why + ADVICE);
         });
-        return new MongodProgram(command, Release.parse(version.group(1)), USUAL_COMPRESSOR, null);
+        return new MongodProgram(command, Release.parse(version.group(1)), USUAL_COMPRESSOR, false, null);
     }
 
     public MongodProgram seeding(String membersCompressor, List<String> layout) {
-        return new MongodProgram(command, release, membersCompressor, layout);
+        return new MongodProgram(command, release, membersCompressor, true, layout);
+    }
+
+    public MongodProgram asStandalone() {
+        return new MongodProgram(command, release, compressor, true, seedLayout);
     }
 
     boolean seeds() {

@@ -36,8 +36,9 @@ import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica set of one {@code mongod} that admits nobody without a login, from its first moment. Nothing in it expires. It is
- * a replica set so that it takes the same commands and files as a shard's member, unless it {@linkplain MongodProgram#seedLayout seeds one}. It lasts as long as its folder.
+ * A {@code mongod} that admits nobody without a login, from its first moment. Nothing in it expires. Unless it is
+ * {@linkplain MongodProgram#standalone standalone}, it is a replica set of one, so that it takes the same commands and files as
+ * a shard's member. It lasts as long as its folder.
  */
 public final class PrivateServer {
     private static final String READER = "reader";
@@ -96,6 +97,11 @@ public final class PrivateServer {
         return "mongodb://%s:%s@%s/?directConnection=true".formatted(READER, secret, listening.forClients());
     }
 
+    /** Once it has returned, that login gets nothing more from a query that began before the call. It can begin new ones. */
+    public void endReadersQueries() {
+        new RunningQueries(hosts().leading(), READER, clock).end();
+    }
+
     /** To be asked after any error, since the driver's own does not say why the server has gone. */
     public void requireAlive() {
         Running last = running;
@@ -114,7 +120,7 @@ public final class PrivateServer {
     void start() {
         running = folder.start(this::launch, Running::kill);
         await(this::isListening);
-        await(() -> program.seeds() || initiate());
+        await(() -> program.standalone() || initiate());
         await(() -> Fields.flag(run(Server.command("hello")), "isWritablePrimary", false));
     }
 
@@ -160,9 +166,9 @@ public final class PrivateServer {
                 "--setParameter=ttlMonitorEnabled=false",
                 "--setParameter=diagnosticDataCollectionEnabled=false",
                 "--setParameter=shutdownTimeoutMillisForSignaledShutdown=0");
-        List<String> role =
-                Objects.requireNonNullElse(program.seedLayout(), List.of("--replSet=" + SET_NAME, "--oplogSize=128"));
-        return Stream.of(List.of(program.command()), options, role, listening.serverOptions())
+        List<String> role = program.standalone() ? List.of() : List.of("--replSet=" + SET_NAME, "--oplogSize=128");
+        List<String> layout = Objects.requireNonNullElse(program.seedLayout(), List.of());
+        return Stream.of(List.of(program.command()), options, role, layout, listening.serverOptions())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -57,7 +57,7 @@ public final class OpenPast {
     }
 
     /**
-     * Deletes from the server what is erased meanwhile. It throws if the server dies, or the time is withdrawn.
+     * Deletes from the server what is erased meanwhile, and ends the cursors that may hold it. It throws if the server dies, or the time is withdrawn.
      *
      * @param span null for ever
      */
@@ -79,6 +79,7 @@ public final class OpenPast {
             revocations.requireNotWithdrawn();
             long deleted = revocations.deleteNewlyErased(server.hosts(), twins);
             if (deleted > 0) {
+                server.endReadersQueries();
                 say.accept(ErasedDocuments.leftOut(deleted));
             }
             isStoreAway = false;

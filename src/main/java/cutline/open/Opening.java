@@ -19,6 +19,7 @@ import cutline.local.Twins;
 import cutline.mongo.Rejected;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
+import cutline.restore.deferred.LackingIndexes;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Scope;
@@ -43,16 +44,18 @@ public record Opening(
         OpenChoice chosen = past.read(cluster -> OpenChoice.of(cluster, choice, filter));
         Revocations revocations = new Revocations(new Archive(store), past, asked, chosen);
         revocations.requireNotWithdrawn();
+        LackingIndexes deferred = past.read(cluster -> LackingIndexes.at(cluster, store));
 
-        LocalRestore restore =
-                new LocalRestore(folder, program, listening, past, chosen.collections(), clock, progress);
+        // In a replica set, a change stream, a snapshot read or a transaction would still give an erased document.
+        LocalRestore restore = new LocalRestore(
+                folder, program.asStandalone(), listening, past, chosen.collections(), clock, progress);
         PrivateServer server = restore.run();
         Hosts hosts = server.hosts();
         List<String> remarks = new ArrayList<>(chosen.remarks());
         Parallel.flatMap(AT_ONCE, chosen.collections(), collection -> {
                     progress.update("finishing " + collection.name().visible(), 0, 0);
                     addTtlRules(hosts, collection);
-                    return addUnevenIndexes(hosts, collection);
+                    return addMissingIndexes(hosts, collection, deferred);
                 })
                 .forEach(remarks::add);
         chosen.views().forEach(view -> Views.add(hosts, new Name(view.db(), view.name()), view.definition()));
@@ -67,13 +70,16 @@ public record Opening(
         return new OpenPast(server.admitReader(), chosen.names(), remarks, restore.twins(), server, revocations);
     }
 
-    /** A query may need one that only some shards had. Returns a remark for each that the other shards' documents do not fit. */
-    private static List<String> addUnevenIndexes(Hosts hosts, LocalCollection collection) {
+    /**
+     * A query may need one that only some shards had, or that a restore had yet to build. Returns a remark for each that the
+     * documents do not fit.
+     */
+    private static List<String> addMissingIndexes(Hosts hosts, LocalCollection collection, LackingIndexes deferred) {
         List<String> shared = collection.source().indexes().stream()
                 .map(CatalogEntry::indexName)
                 .toList();
         List<String> remarks = new ArrayList<>();
-        for (BsonDocument spec : collection.source().indexesAnywhere()) {
+        for (BsonDocument spec : deferred.addTo(collection.source()).indexesAnywhere()) {
             String index = CatalogEntry.indexName(spec);
             try {
                 if (!shared.contains(index)) {
@@ -81,7 +87,7 @@ public record Opening(
                 }
             } catch (Rejected rejected) {
                 remarks.add(
-                        "The index %s of %s is left out, as only some shards had it, and it cannot be built for all (error %d)."
+                        "The index %s of %s is left out, as not every shard had it, and it cannot be built for all documents (error %d)."
                                 .formatted(index, collection.name().visible(), rejected.code()));
             }
         }

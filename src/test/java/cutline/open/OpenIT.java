@@ -1,12 +1,19 @@
 package cutline.open;
 
+import static cutline.lab.sandbox.LocalStore.PREFIX;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoCursorNotFoundException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoCursor;
+import cutline.base.Records;
+import cutline.base.SystemClock;
+import cutline.control.MemoryTable;
+import cutline.control.RowCopies;
 import cutline.kit.Lab;
 import cutline.kit.Opened;
 import cutline.kit.StoredObjects;
@@ -16,6 +23,12 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Ports;
 import cutline.mongo.ErrorCodes;
+import cutline.past.ClusterAt;
+import cutline.past.Name;
+import cutline.past.Reading;
+import cutline.restore.deferred.Deferral;
+import cutline.store.ObjectStore;
+import cutline.store.server.LocalStore;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -25,6 +38,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
@@ -156,16 +170,7 @@ class OpenIT {
             "--yes"
         };
         try (Opened opened = shop.open(dir, "--only", "shop.spare")) {
-            shop.sandbox
-                    .cluster()
-                    .client()
-                    .getDatabase("shop")
-                    .getCollection("spare")
-                    .deleteOne(new Document("_id", 1));
-            cli.json("forget", "shop.spare", "--id", "1", "--yes");
-            Await.until(
-                    "the erasure to be heeded",
-                    () -> opened.command().errSoFar().contains("Left out: 1 document"));
+            erase(opened, "spare", 1);
             assertThat(StoredShop.read(opened.client(), "spare", "{}")).containsExactly(BsonDocument.parse("{_id: 2}"));
 
             cli.json(withdraw);
@@ -185,6 +190,65 @@ class OpenIT {
     }
 
     @Test
+    void aCursorFromBeforeAnErasureDoesNotGiveTheDocument() {
+        try (Opened opened = shop.open(LAB.newFolder(), "--only", "shop.people");
+                MongoCursor<Document> sorted = opened.client()
+                        .getDatabase("shop")
+                        .getCollection("people")
+                        .find()
+                        .sort(Document.parse("{secret: 1, _id: 1}"))
+                        .batchSize(1)
+                        .cursor()) {
+            assertThat(sorted.next()).containsEntry("_id", 1);
+
+            erase(opened, "people", 3);
+
+            assertThatThrownBy(() -> sorted.forEachRemaining(_ -> {})).isInstanceOf(MongoCursorNotFoundException.class);
+            assertThat(StoredShop.read(opened.client(), "people", "{}")).hasSize(2);
+        }
+    }
+
+    @Test
+    void anIndexThatWasDeferredIsBuiltOrNamed() {
+        List<BsonDocument> indexes = List.of(
+                BsonDocument.parse("{v: 2, key: {about: 'text'}, name: 'words'}"),
+                BsonDocument.parse("{v: 2, key: {place: '2dsphere'}, name: 'map'}"));
+        try (ObjectStore store = LocalStore.connect(shop.sandbox.store().endpoint(), PREFIX)) {
+            UUID notes = Reading.of(
+                    store,
+                    view -> ClusterAt.of(view, shop.time)
+                            .collection("desk", "notes")
+                            .orElseThrow()
+                            .uuid());
+            Deferral deferral = new Deferral(
+                    "restore",
+                    notes,
+                    new Name("desk", "notes"),
+                    indexes,
+                    shop.time.previous(),
+                    shop.time,
+                    1,
+                    null,
+                    false);
+            MemoryTable rows = new MemoryTable(new SystemClock());
+            rows.insert(RowCopies.ENDED_DEFERRALS + "restore/" + notes, Records.toDocument(deferral));
+            RowCopies.ofDeferrals(store).copyFrom(rows);
+        }
+
+        try (Opened opened = shop.open(LAB.newFolder(), "--only", "desk.notes")) {
+            assertThat(opened.client()
+                            .getDatabase("desk")
+                            .getCollection("notes")
+                            .find(Document.parse("{$text: {$search: 'cats'}}")))
+                    .hasSize(1);
+            assertThat(opened.answer().getList("remarks", String.class))
+                    .singleElement()
+                    .asString()
+                    .contains("index map of desk.notes is left out");
+        }
+    }
+
+    @Test
     void wrongInputIsRefusedByName() throws IOException {
         Path dir = LAB.newFolder();
         assertRefused("'shop.order' matches nothing", dir, "--only", "shop.order");
@@ -197,6 +261,18 @@ class OpenIT {
         Cli.Result invalid = shop.alone.run(shop.command(dir, "--only", "shop.orders", "--where", "{a: {$what: 1}}"));
         assertThat(invalid.status()).as(invalid.toString()).isEqualTo(2);
         assertThat(dir).isEmptyDirectory();
+    }
+
+    private static void erase(Opened opened, String collection, int id) {
+        shop.sandbox
+                .cluster()
+                .client()
+                .getDatabase("shop")
+                .getCollection(collection)
+                .deleteOne(new Document("_id", id));
+        shop.sandbox.cli().json("forget", "shop." + collection, "--id", String.valueOf(id), "--yes");
+        Await.until(
+                "the erasure to be heeded", () -> opened.command().errSoFar().contains("Left out: 1 document"));
     }
 
     private static List<BsonDocument> ofTenant(int tenant, List<BsonDocument> documents) {

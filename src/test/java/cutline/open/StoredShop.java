@@ -1,8 +1,12 @@
 package cutline.open;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
+import com.mongodb.MongoException;
+import com.mongodb.ReadConcern;
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
@@ -22,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.Document;
@@ -111,12 +116,52 @@ final class StoredShop {
         assertThat(index(served, "badges", "tenant_1_code_1")).containsEntry("unique", true);
         assertThat(read(client, "badges", "{$text: {$search: 'gold'}}")).hasSize(2);
 
+        assertToolsWork(opened.client());
+        assertShowsOnlyThePresent(opened.client());
+
         assertThat(withTwins(opened, "{}")).containsExactlyInAnyOrderElementsOf(routerGave("twins"));
         assertThat(opened.answer().getList("remarks", String.class))
                 .satisfiesExactlyInAnyOrder(
                         remark -> assertThat(remark).contains("one _id in shop.twins", "cutline_twins.shop.twins."),
                         remark -> assertThat(remark).contains("index map of shop.badges is left out"),
                         remark -> assertThat(remark).contains("unique index code_1 of shop.badges"));
+    }
+
+    /** What mongosh, Compass and an application's settings ask for. */
+    private static void assertToolsWork(MongoClient client) {
+        assertThat(client.listDatabaseNames()).contains("shop");
+        for (String command : List.of(
+                "{dbStats: 1}",
+                "{collStats: 'orders'}",
+                "{aggregate: 'heat', pipeline: [{$collStats: {storageStats: {}}}], cursor: {}}",
+                "{aggregate: 'orders', pipeline: [{$sample: {size: 5}}], cursor: {}}",
+                "{find: 'people', readConcern: {level: 'majority'}}")) {
+            assertThat(client.getDatabase("shop").runCommand(Document.parse(command)))
+                    .containsEntry("ok", 1.0);
+        }
+    }
+
+    /** Each of these could give a document after it has been deleted. */
+    private static void assertShowsOnlyThePresent(MongoClient client) {
+        MongoCollection<Document> people = client.getDatabase("shop").getCollection("people");
+        Map<String, ThrowingCallable> ways = Map.of(
+                "a change stream",
+                () -> people.watch().cursor().close(),
+                "a snapshot read",
+                () -> people.withReadConcern(ReadConcern.SNAPSHOT).find().first(),
+                "the oplog",
+                () -> client.getDatabase("local")
+                        .getCollection("oplog.rs")
+                        .find()
+                        .first(),
+                "a transaction",
+                () -> {
+                    try (ClientSession session = client.startSession()) {
+                        session.startTransaction();
+                        people.find(session).first();
+                    }
+                });
+        ways.forEach((way, read) -> assertThatThrownBy(read, way).isInstanceOf(MongoException.class));
     }
 
     /** Those of {@code shop.twins}, wherever the answer says that they are. */
@@ -176,6 +221,12 @@ final class StoredShop {
         run("{createIndexes: 'sessions', indexes: [{key: {note: 'text'}, name: 'words', expireAfterSeconds: 1}]}");
         run("{create: 'log', capped: true, size: 100000, max: 30}");
         run("{insert: 'spare', documents: [{_id: 1}, {_id: 2}]}");
+        run("{insert: 'people', documents: [{_id: 1}, {_id: 2}, {_id: 3, secret: 'ssn'}]}");
+        sandbox.cluster()
+                .client()
+                .getDatabase("desk")
+                .getCollection("notes")
+                .insertOne(Document.parse("{about: 'cats', place: 'nowhere'}"));
         run("{create: 'heat', timeseries: {timeField: 'at', metaField: 'tenant'}, expireAfterSeconds: 1}");
         admin("{shardCollection: 'shop.heat', key: {tenant: 1}}");
         moveUpperTenants("system.buckets.heat", "meta");
