@@ -35,10 +35,10 @@ These were not built:
 | Step | Its fence | If the leader dies after it |
 |---|---|---|
 | Freeze the outgoing collections with `allowMigrations: false`, and end their migrations | A transaction that needs staging's entry | A successor goes on. After a failure, whoever tidies up thaws them |
-| Give staging's entries the new names, with a new epoch and a mark | The same | The mark names both collections, so any agent can finish. That is done before any staging is dropped |
+| Give staging's entries the new names, with a new epoch and a mark | The same. Whoever tidies up first writes to staging's entries, which fails while that transaction is open | The mark names both collections, so any agent can finish. That is done before any staging is dropped |
 | Teach the shards that know the name, and wait until they have stored it, which makes their secondaries forget | It only reads | It is repeated, as it is after any election |
-| Rename on each shard, and drop the old collection where there is no new one | UUIDs | The same |
-| Delete the old ranges, and remove the mark | UUIDs, and the mark | |
+| Rename on each shard, and once every owner has the new collection, drop the old one on the other shards | UUIDs | The same |
+| Delete the old ranges and remove the mark, where every shard has followed | UUIDs, and the mark | |
 | Prove that the config group and every shard have each collection under its name | | A difference fails the restore as dirty |
 
 The frozen plan says which collections go this way. If one leader went this way and a stale one asked the coordinator, that would take a half-renamed collection for an unsharded one.

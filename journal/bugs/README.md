@@ -142,6 +142,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An undo could not follow its collection through `movePrimary` or a reshard](undo-lost-its-collection-to-a-new-uuid.md)
 - [A wrong collection was still restored under its old name](withdrawal-misses-an-old-name.md)
 - [`$out` and a reshard stored the documents of an excluded collection](working-collection-is-stored.md)
+- [Renames together could drop both copies of a shard's part](rename-drops-both-copies.md)
+- [A lasting refusal lost a rename's mark](refused-rename-loses-its-mark.md)
 
 ## One `_id` on several shards, an orphan or a migration
 
@@ -384,6 +386,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An undo said done after its leader had read a replaced primary](undo-reads-a-replaced-primary.md)
 - [A change that was rolled back ended a pause of expiry](rolled-back-change-ends-a-pause.md)
 - [`wait` missed the failure of a backup whose config group could not commit](wait-misses-lost-config-majority.md)
+- [A frozen leader could decide renames after the tidying had begun](renames-decided-after-tidying.md)
 
 ## A wait without end, or a fallback larger than its cause
 

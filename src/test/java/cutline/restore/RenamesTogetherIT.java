@@ -3,6 +3,8 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoException;
 import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
@@ -15,10 +17,17 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.Swap;
+import cutline.restore.route.MongoTarget;
+import cutline.restore.schema.RoutingEntries;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -141,6 +150,94 @@ class RenamesTogetherIT {
         assertThat(failed.json().getString("reason")).contains("mixed state");
         assertAgreement();
         cluster.restore(good);
+        assertRestored();
+    }
+
+    @Test
+    void aLastingRefusalIsFinishedOnceItEnds() {
+        spoil();
+        Node home = sandbox.cluster().shard(0).primary();
+        home.admin(Document.parse("""
+                {configureFailPoint: 'failCommand', mode: 'alwaysOn',
+                 data: {failCommands: ['renameCollection'], errorCode: 8, appName: 'cutline'}}"""));
+        try {
+            assertThat(cluster.attempt(good).status()).isEqualTo(1);
+            assertThat(unfinished()).isEqualTo(NAMES.size());
+        } finally {
+            home.admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'off'}"));
+        }
+
+        Await.until("the agents to finish the renames", () -> unfinished() == 0);
+
+        assertAgreement();
+        assertThat(shop.collection("c9").countDocuments(Fields.of("spoiled", Fields.of("$exists", false))))
+                .isEqualTo(DOCUMENTS);
+        cluster.restore(good);
+        assertRestored();
+    }
+
+    @Test
+    void aShardThatHasLostItsNewPartKeepsTheOldOne() {
+        spoil();
+        MongoClient shard = sandbox.cluster().shard(1).primary().client();
+        Cli.Running restore;
+        try (Trap _ = Trap.on(shard, "count", "namespace: 'config.cache.collections', appName: 'cutline'")) {
+            restore = cluster.start(good);
+            Await.until("the renames to be decided", () -> unfinished() == NAMES.size());
+            BsonDocument entry = cluster.config("collections").stream()
+                    .filter(each -> Fields.text(each, "_id").equals("shop.c9"))
+                    .findAny()
+                    .orElseThrow();
+            Name staging = Name.parse(Fields.text(entry.getDocument("cutlineRename"), "from"));
+            Menagerie.run(shard, "shop", "{drop: '%s', mayBypassWriteBlocking: true}".formatted(staging.collection()));
+        }
+
+        assertThat(restore.await().status()).isEqualTo(1);
+
+        assertThat(collection(shard, "c9").countDocuments()).isEqualTo(DOCUMENTS / 2);
+        assertThat(unfinished()).isEqualTo(1);
+        assertThat(cluster.attempt(good).json().getString("reason")).contains("drop it on that shard directly");
+        Menagerie.run(shard, "shop", "{drop: 'c9', mayBypassWriteBlocking: true}");
+        cluster.restore(good);
+        assertRestored();
+    }
+
+    @Test
+    void nothingIsTidiedWhileALeaderThatHasPassedItsFenceCanStillDecide() {
+        shop.shardByK("late");
+        Name from = new Name("shop", "late");
+        List<RoutingEntries.Rename> renames =
+                List.of(new RoutingEntries.Rename(from, shop.uuid("late"), new Name("shop", "never"), null));
+        try (Cluster connected =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            MongoTarget tidier = new MongoTarget(new Hosts(connected, List.of(), () -> {}));
+            Hosts frozen = new Hosts(connected, List.of(), () -> {}, () -> {
+                assertThatThrownBy(() -> tidier.finishRenames(from::equals)).isInstanceOf(MongoException.class);
+                throw new CancellationException();
+            });
+
+            assertThatThrownBy(() -> new RoutingEntries(frozen).decide(renames))
+                    .isInstanceOf(CancellationException.class);
+
+            assertThat(tidier.finishRenames(from::equals)).isEmpty();
+        } finally {
+            shop.collection("late").drop();
+        }
+    }
+
+    @Test
+    void aNewPrimaryFollowsWhatTheOldOneHadNot() {
+        spoil();
+        ReplicaSet shard = sandbox.cluster().shard(1);
+        Cli.Running restore;
+        try (Trap trap = Trap.on(shard.primary().client(), "renameCollection")) {
+            restore = cluster.start(good);
+            trap.awaitHits(1);
+            shard.stepUp(shard.secondaries().getFirst());
+        }
+
+        restore.await().succeeded();
+
         assertRestored();
     }
 

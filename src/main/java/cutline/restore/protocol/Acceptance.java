@@ -98,7 +98,10 @@ public record Acceptance(Target target, TargetArchive history) {
         State state = row.value();
         target.revokeCommands();
         target.shutOutWorkers(now);
-        ending.dropStaging(state);
+        if (!ending.dropStaging(state)) {
+            // Finishing it afterwards would replace live data that had been accepted.
+            throw new Failure("a shard has not followed a rename of the failed restore; restore again");
+        }
         new SentSwaps(history.control(), target).complete();
         if (State.rows(history.control())
                 .replace(row, state.accepted(target.now()))

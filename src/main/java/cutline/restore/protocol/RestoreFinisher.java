@@ -86,10 +86,12 @@ public final class RestoreFinisher {
             complete(state.operation());
             TargetArchive.settle(control, state);
             target.revokeCommands();
-            dropStaging(state);
+            boolean gone = dropStaging(state);
             release(state);
             target.dropStagingRoutingCaches();
-            verdicts.advance(state, Phase.ENDED, Phase.SWEPT);
+            if (gone) {
+                verdicts.advance(state, Phase.ENDED, Phase.SWEPT);
+            }
         }
         target.readmitConfigMembers();
     }
@@ -133,14 +135,17 @@ public final class RestoreFinisher {
         }
     }
 
-    /** A late rename then finds nothing. */
-    void dropStaging(State state) {
+    /** A late rename then finds nothing. False if some is kept for a rename that a shard has yet to follow. */
+    boolean dropStaging(State state) {
         if (state.request().method() == Request.Method.FILES) {
             // A late arm after staging's drop would stop a slow member that has nothing left to take its files into.
             target.dropTripwire(state.operation());
         }
         String prefix = Name.stagingPrefix(state.operation());
-        discard(target, name -> name.visible().collection().startsWith(prefix));
+        Predicate<Name> own = name -> name.visible().collection().startsWith(prefix);
+        Set<Name> unfinished = target.finishRenames(own);
+        discard(target, own, unfinished);
+        return unfinished.isEmpty();
     }
 
     /** The server needs every shard for this. If one stays away, the outcome is reported first and the agents keep trying. */
@@ -215,19 +220,20 @@ public final class RestoreFinisher {
 
     /** Each goes only if this leader still led after it was listed, so none is a later one's. Returns the others. */
     public static Set<Name> discardWhileLeading(Target target, Predicate<Name> unwanted, TaskDispatcher dispatcher) {
-        return discard(target, name -> {
+        Predicate<Name> whileLeading = name -> {
             if (!unwanted.test(name)) {
                 return false;
             }
             dispatcher.check();
             return true;
-        });
+        };
+        return discard(target, whileLeading, target.finishRenames(whileLeading));
     }
 
-    /** Drops the staging collections that pass {@code unwanted}, and whatever goes with them. Returns the others. */
-    private static Set<Name> discard(Target target, Predicate<Name> unwanted) {
-        target.finishRenames(unwanted);
-        Map<Name, UUID> staged = Maps.filterKeys(target.collections(db -> true), Name::inStaging);
+    /** Drops the staging collections that pass {@code unwanted}, and whatever goes with them. Returns the others. It ignores the {@code unfinished}. */
+    private static Set<Name> discard(Target target, Predicate<Name> unwanted, Set<Name> unfinished) {
+        Map<Name, UUID> staged =
+                Maps.filterKeys(target.collections(db -> true), name -> name.inStaging() && !unfinished.contains(name));
         List<Map.Entry<Name, UUID>> doomed = staged.entrySet().stream()
                 .filter(collection -> unwanted.test(collection.getKey()))
                 .toList();

@@ -74,8 +74,13 @@ public interface Target {
         return renames;
     }
 
-    /** Finishes what {@link #renameTogether} has left half done, for the names that pass {@code staging}. Call it before dropping those. */
-    default void finishRenames(Predicate<Name> staging) {}
+    /**
+     * Finishes what {@link #renameTogether} has left half done, for the names that pass {@code staging}. Call it before dropping
+     * those. Returns the ones that it could not finish, which must be kept.
+     */
+    default Set<Name> finishRenames(Predicate<Name> staging) {
+        return Set.of();
+    }
 
     /** Does nothing unless {@code name} is {@code uuid}. */
     void drop(Name name, UUID uuid);

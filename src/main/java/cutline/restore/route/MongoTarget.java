@@ -199,8 +199,8 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
-    public void finishRenames(Predicate<Name> staging) {
-        new ShardedRenames(hosts).finishLeftovers(staging);
+    public Set<Name> finishRenames(Predicate<Name> staging) {
+        return new ShardedRenames(hosts).finishLeftovers(staging);
     }
 
     private static Rename renameOf(Swap swap) {

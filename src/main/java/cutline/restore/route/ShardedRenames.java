@@ -29,7 +29,9 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -75,23 +77,21 @@ record ShardedRenames(Hosts hosts) {
         requireNoMove(databases);
         new RoutingEntries(hosts).decide(renames);
         Set<Name> own = renames.stream().map(Rename::from).collect(Collectors.toSet());
-        finish(own::contains, Runnable::run);
+        finish(own::contains, refused -> {
+            throw refused;
+        });
         requireDone(renames, databases);
     }
 
     /**
-     * After a restore has failed: finishes those that were decided, for the staging names that pass {@code staging}. What a shard
-     * refuses is left, as it would otherwise stop every later restore too.
+     * After a restore has failed: finishes those that were decided, for the staging names that pass {@code staging}. Returns the
+     * staging names of those that a shard has not followed. They are no failure, as that would stop every later restore too.
      */
-    void finishLeftovers(Predicate<Name> staging) {
-        new RoutingEntries(hosts).thawOutgoing(staging);
-        finish(staging, step -> {
-            try {
-                step.run();
-            } catch (Rejected refused) {
-                LOG.warn("a shard has not followed a rename: {}", refused.getMessage());
-            }
-        });
+    Set<Name> finishLeftovers(Predicate<Name> staging) {
+        RoutingEntries entries = new RoutingEntries(hosts);
+        entries.closeUndecided(staging);
+        entries.thawOutgoing(staging);
+        return finish(staging, refused -> LOG.warn("a shard has not followed a rename: {}", refused.getMessage()));
     }
 
     /**
@@ -140,17 +140,16 @@ record ShardedRenames(Hosts hosts) {
                 each -> zones.clear(each.to(), () -> LiveCatalog.holds(hosts.router(), each.from(), each.incoming())));
     }
 
-    /** {@code attempt} runs each step that concerns one collection on one shard. */
-    private void finish(Predicate<Name> staging, Consumer<Runnable> attempt) {
+    /** Returns the staging names of those that some shard has not followed. They keep their mark and the old ranges. */
+    private Set<Name> finish(Predicate<Name> staging, Consumer<Rejected> onRefusal) {
         RoutingEntries entries = new RoutingEntries(hosts);
         List<Decided> due = entries.unfinished().stream()
                 .filter(each -> staging.test(each.rename().from()))
                 .toList();
         if (due.isEmpty()) {
-            return;
+            return Set.of();
         }
         List<Rename> renames = Lists.transform(due, Decided::rename);
-        Set<String> databases = databasesOf(renames);
         List<String> shards = hosts.dataShards();
         List<Endpoint> groups = Lists.transform(shards, hosts::shard);
         // An entry that no majority held could vanish after the shards had followed it.
@@ -162,19 +161,43 @@ record ShardedRenames(Hosts hosts) {
         Map<UUID, Map<String, BsonTimestamp>> versions =
                 entries.shardVersions(Lists.transform(renames, Rename::incoming));
         Map<String, String> homes = ShardCatalogs.homes(hosts);
+        Set<Name> left = ConcurrentHashMap.newKeySet();
+        BiConsumer<List<Rename>, Runnable> attempt = (concerned, step) -> {
+            try {
+                step.run();
+            } catch (Rejected refused) {
+                onRefusal.accept(refused);
+                concerned.forEach(rename -> left.add(rename.from()));
+            }
+        };
         durably(
                 groups,
                 () -> Parallel.forEach(
                         Hosts.GROUPS_AT_ONCE, shards, shard -> teach(shard, due, versions, homes, attempt)));
-        durably(
-                groups,
-                () -> Parallel.forEach(Hosts.GROUPS_AT_ONCE, groups, group -> {
-                    Map<Name, UUID> held =
-                            LiveCatalog.read(group, databases::contains).collections();
-                    Parallel.forEach(
-                            Hosts.SIDE_BY_SIDE, renames, rename -> attempt.accept(() -> follow(group, rename, held)));
-                }));
-        entries.finish(due);
+        durably(groups, () -> {
+            Parallel.forEach(Hosts.GROUPS_AT_ONCE, groups, group -> renameCopies(group, renames, attempt));
+            Map<String, Map<Name, UUID>> held = new ConcurrentHashMap<>();
+            Parallel.forEach(
+                    Hosts.GROUPS_AT_ONCE, shards, shard -> held.put(shard, heldBy(hosts.shard(shard), renames)));
+            for (Rename rename : renames) {
+                if (!versions.getOrDefault(rename.incoming(), Map.of()).keySet().stream()
+                        .map(owner -> held.getOrDefault(owner, Map.of()).get(rename.to()))
+                        .allMatch(rename.incoming()::equals)) {
+                    left.add(rename.from());
+                }
+            }
+            // Only where the new collection is whole: otherwise the old one may have the last copy of some documents.
+            List<Rename> whole =
+                    renames.stream().filter(each -> !left.contains(each.from())).toList();
+            Parallel.forEach(
+                    Hosts.GROUPS_AT_ONCE,
+                    shards,
+                    shard -> dropReplaced(hosts.shard(shard), whole, held.getOrDefault(shard, Map.of()), attempt));
+        });
+        entries.finish(due.stream()
+                .filter(each -> !left.contains(each.rename().from()))
+                .toList());
+        return left;
     }
 
     private void teach(
@@ -182,17 +205,16 @@ record ShardedRenames(Hosts hosts) {
             List<Decided> due,
             Map<UUID, Map<String, BsonTimestamp>> versions,
             Map<String, String> homes,
-            Consumer<Runnable> attempt) {
+            BiConsumer<List<Rename>, Runnable> attempt) {
         ShardRouting routing = new ShardRouting(hosts.shard(shard));
-        Set<String> databases = databasesOf(Lists.transform(due, Decided::rename));
-        Map<Name, UUID> held =
-                LiveCatalog.read(hosts.shard(shard), databases::contains).collections();
-        attempt.accept(() -> routing.forgetEarlierCollections(Lists.transform(due, Decided::entry)));
+        Map<Name, UUID> held = heldBy(hosts.shard(shard), Lists.transform(due, Decided::rename));
+        // It only saves time, so no rename depends on it.
+        attempt.accept(List.of(), () -> routing.forgetEarlierCollections(Lists.transform(due, Decided::entry)));
         Queue<BsonDocument> taught = new ConcurrentLinkedQueue<>();
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
                 due,
-                each -> attempt.accept(() -> {
+                each -> attempt.accept(List.of(each.rename()), () -> {
                     Rename rename = each.rename();
                     // A stale router asks the shards of the old collection, or the home if it takes the name for
                     // unsharded.
@@ -210,14 +232,30 @@ record ShardedRenames(Hosts hosts) {
     }
 
     /** The config group lists nothing else under the name any more, so whatever a shard has there gives way. */
-    private void follow(Endpoint shard, Rename rename, Map<Name, UUID> held) {
+    private void renameCopies(Endpoint shard, List<Rename> renames, BiConsumer<List<Rename>, Runnable> attempt) {
         LocalRenames local = new LocalRenames(hosts, shard);
-        UUID inTheWay = held.get(rename.to());
-        if (rename.incoming().equals(held.get(rename.from()))) {
-            local.rename(new Rename(rename.from(), rename.incoming(), rename.to(), inTheWay));
-        } else if (inTheWay != null && inTheWay.equals(rename.outgoing())) {
-            local.drop(rename.to(), inTheWay);
-        }
+        Map<Name, UUID> held = heldBy(shard, renames);
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, renames, rename -> {
+            if (rename.incoming().equals(held.get(rename.from()))) {
+                Rename here = new Rename(rename.from(), rename.incoming(), rename.to(), held.get(rename.to()));
+                attempt.accept(List.of(rename), () -> local.rename(here));
+            }
+        });
+    }
+
+    private void dropReplaced(
+            Endpoint shard, List<Rename> renames, Map<Name, UUID> held, BiConsumer<List<Rename>, Runnable> attempt) {
+        LocalRenames local = new LocalRenames(hosts, shard);
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, renames, rename -> {
+            UUID old = held.get(rename.to());
+            if (old != null && old.equals(rename.outgoing())) {
+                attempt.accept(List.of(rename), () -> local.drop(rename.to(), old));
+            }
+        });
+    }
+
+    private static Map<Name, UUID> heldBy(Endpoint shard, List<Rename> renames) {
+        return LiveCatalog.read(shard, databasesOf(renames)::contains).collections();
     }
 
     private void requireDone(List<Rename> renames, Set<String> databases) {

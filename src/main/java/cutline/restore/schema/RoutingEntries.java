@@ -44,6 +44,7 @@ public record RoutingEntries(Hosts hosts) {
     private static final String COLLECTIONS = "collections";
     private static final String CHUNKS = "chunks";
     private static final String UNFINISHED = "cutlineRename";
+    private static final String UNDECIDED = "cutlineUndecided";
     private static final String REPLACED_BY = "cutlineReplacedBy";
     private static final String ALLOW_MIGRATIONS = "allowMigrations";
     private static final BsonDocument PRESENT = Fields.of("$exists", true);
@@ -88,7 +89,24 @@ public record RoutingEntries(Hosts hosts) {
     /** It passes over any whose collections are not the ones named, so a late call changes nothing. */
     public void decide(List<Rename> renames) {
         for (List<Rename> some : Lists.partition(renames, IN_A_TRANSACTION)) {
+            BsonDocument staged = Fields.of(
+                    "_id", among(Lists.transform(some, Rename::from)),
+                    "uuid", among(Lists.transform(some, Rename::incoming)));
+            updateAll(staged, Fields.of("$set", Fields.of(UNDECIDED, true)));
             inTransaction(session -> decide(session, some));
+        }
+    }
+
+    /**
+     * Once it has returned, no replaced leader can {@link #decide} for the names that pass {@code staging}. One that has passed
+     * its fence has written their entries, so this write fails until that transaction has ended.
+     */
+    public void closeUndecided(Predicate<Name> staging) {
+        List<Name> names = byName(hosts.config(COLLECTIONS, Fields.of(UNDECIDED, PRESENT))).keySet().stream()
+                .filter(staging)
+                .toList();
+        for (List<Name> some : Lists.partition(names, IN_A_TRANSACTION)) {
+            updateAll(Fields.of("_id", among(some)), Fields.of("$unset", Fields.of(UNDECIDED, 1)));
         }
     }
 
@@ -169,6 +187,15 @@ public record RoutingEntries(Hosts hosts) {
                     now,
                     owners.getOrDefault(rename.incoming(), Map.of()).keySet()));
         }
+        // An earlier restore's mark goes with its entry, and nothing else names the ranges that it has kept.
+        List<UUID> superseded = due.stream()
+                .flatMap(each -> Stream.ofNullable(entries.get(each.to())))
+                .filter(entry -> entry.containsKey(UNFINISHED))
+                .flatMap(entry -> Stream.ofNullable(decided(entry).rename().outgoing()))
+                .toList();
+        if (!superseded.isEmpty()) {
+            config.writeIn(session, Server.CONFIG, deleting(CHUNKS, Fields.of("uuid", among(superseded))));
+        }
         config.writeIn(session, Server.CONFIG, deleting(COLLECTIONS, Fields.of("_id", among(leaving))));
         config.writeIn(session, Server.CONFIG, Fields.of("insert", COLLECTIONS, "documents", renamed));
         config.writeIn(session, Server.CONFIG, Fields.of("insert", "placementHistory", "documents", placements));
@@ -186,6 +213,7 @@ public record RoutingEntries(Hosts hosts) {
         }
         BsonDocument entry = new BsonDocument();
         entry.putAll(staged);
+        entry.remove(UNDECIDED);
         entry.putAll(Fields.of("_id", rename.to(), "lastmodEpoch", new BsonObjectId(), "timestamp", now.bson()));
         return entry.append("lastmod", new BsonDateTime(now.instant().toEpochMilli()))
                 .append(ALLOW_MIGRATIONS, BsonBoolean.FALSE)
@@ -270,6 +298,12 @@ public record RoutingEntries(Hosts hosts) {
                 List.of(Fields.of("$match", Fields.of("uuid", among(collections))), Fields.of("$group", grouping));
         return hosts.leadingPrimary()
                 .all(Server.CONFIG, Fields.of("aggregate", CHUNKS, "pipeline", pipeline, "cursor", Fields.of()));
+    }
+
+    private void updateAll(BsonDocument filter, BsonDocument change) {
+        BsonDocument update = Fields.of(
+                "update", COLLECTIONS, "updates", List.of(Fields.of("q", filter, "u", change, "multi", true)));
+        inTransaction(session -> hosts.leadingPrimary().writeIn(session, Server.CONFIG, update));
     }
 
     private void inTransaction(Consumer<ClientSession> work) {

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
@@ -58,6 +59,7 @@ class BlockedWritesTest {
                 }
                 case "collections" -> Map.of();
                 case "parallelism" -> 1;
+                case "finishRenames" -> Set.of();
                 case "writesBlocked" -> blocked;
                 case "leadingTime" -> now();
                 default -> null;

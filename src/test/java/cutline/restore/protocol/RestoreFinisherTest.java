@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,7 @@ class RestoreFinisherTest {
             return switch (method.getName()) {
                 case "collections" -> Map.of(staging, UUID.randomUUID());
                 case "parallelism" -> 1;
+                case "finishRenames" -> Set.of();
                 default -> null;
             };
         });
