@@ -183,6 +183,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`undo --where` replaced another tenant's document](undo-took-another-tenants-document.md)
 - [An undo wrote into another tenant's document](undo-writes-to-another-tenant.md)
 - [`--where` missed a document whose id another tenant used](where-misses-a-shared-id.md)
+- [After a rebuild, a retry of a write that had migrated could apply twice](rebuild-skips-a-long-slice.md)
 
 ## A shard joined or left
 
@@ -251,6 +252,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [Undoing `restore --id` lost the last writes](undo-time-of-single-documents.md)
 - [A repair that covered more than the failed restore destroyed the rest with no undo](wider-repair-has-no-undo.md)
 - [A restore cut a running `$out` short, also into what it was to leave alone](restore-cuts-a-running-out.md)
+- [A rebuild brought back part of a restore](rebuild-misses-a-restore.md)
 
 ## An undo chose the wrong writes
 

@@ -56,8 +56,6 @@ public final class RebuildJob implements Job {
     /** One that takes longer is probably waiting for the lost shard. */
     private static final Duration QUICK_COMMAND = Duration.ofSeconds(20);
 
-    private static final Duration A_SLICE = Duration.ofSeconds(3);
-
     /** Routers also go by it, and a forced reconfiguration raises it by up to 100,000. */
     private static final int CONFIG_VERSIONS_SKIPPED = 1_000_000;
 
@@ -122,7 +120,9 @@ public final class RebuildJob implements Job {
         if (!late.isEmpty()) {
             remarks.add(Units.some(late) + " took no files, and will join by an initial sync.");
         }
-        return done(logEnd().read(), remarks);
+        LogEnd end = logEnd();
+        remarks.addAll(missed(end).remarks());
+        return done(end.read(), remarks);
     }
 
     private LostShard proveLost(HeldLease lease, HealthyGroups groups, SeedWatch members) {
@@ -131,6 +131,7 @@ public final class RebuildJob implements Job {
         agent.control().requireClean();
         LostShard first = LostShard.survey(agent.cluster(), archive(), request.shard());
         if (!request.freeOnly()) {
+            missed(first.end()).requireNoSwitch();
             first.requireEmptyMajority();
             first.requireRetriesKnown(lease.databaseTime());
             members.awaitAgents(advance(state -> state.at(first.hosts())));
@@ -244,13 +245,7 @@ public final class RebuildJob implements Job {
         GroupAt config = stored().at(Group.CONFIG_SHARD, anchor.time());
         StoredRouting before = StoredRouting.of(stored().at(Group.CONFIG_SHARD, end.read()));
         for (ArrivedRange range : ArrivedRange.allIn(config, request.shard(), end.read(), before)) {
-            stored().notes(range.donor(), LoggedSessions.range(since), since, note -> {
-                // A later write never reached the lost shard, and its retry must go through there.
-                if (note.time()
-                        .isBefore(ClusterTime.endOfSecond(range.at().instant().plus(A_SLICE)))) {
-                    LoggedSessions.in(note).forEach(add);
-                }
-            });
+            stored().notes(range.donor(), LoggedSessions.range(since), since, new MigratedSessions(range.at(), add));
         }
         return new RebuildRows.LastWrites(List.copyOf(newest.values()));
     }
@@ -294,6 +289,10 @@ public final class RebuildJob implements Job {
         return rows.state().phase() == RebuildState.Phase.OPENING
                 ? LogEnd.rows(agent.control()).value(shard.group().id()).orElseThrow()
                 : LogEnd.of(agent.control(), shard);
+    }
+
+    private MissedOperations missed(LogEnd end) {
+        return new MissedOperations(agent.control(), request.shard(), end);
     }
 
     private Result done(@Nullable ClusterTime time, List<String> remarks) {

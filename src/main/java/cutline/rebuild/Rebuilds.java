@@ -30,7 +30,11 @@ public final class Rebuilds {
             throw new Refused("the config group " + why);
         });
         leaders.requireSupport(FEATURE);
-        return LostShard.survey(cluster, archive, request.shard());
+        LostShard lost = LostShard.survey(cluster, archive, request.shard());
+        if (!request.freeOnly()) {
+            new MissedOperations(control, request.shard(), lost.end()).requireNoSwitch();
+        }
+        return lost;
     }
 
     /** Once this holds the lock, the agents do the rest. */

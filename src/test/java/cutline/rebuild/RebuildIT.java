@@ -3,6 +3,7 @@ package cutline.rebuild;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.ReadConcern;
@@ -13,6 +14,7 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
 import cutline.cli.ExitStatus;
+import cutline.control.DirtySpans;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -20,6 +22,7 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
+import cutline.mongo.Cluster;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -97,6 +100,7 @@ class RebuildIT {
     void itComesBackAndNoOtherShardLosesAWrite() {
         aShardThatIsAliveIsRefused();
         theOthersAreFreedWithNoNewMember();
+        aRestoreInItsLostSecondsIsRefused();
         routersGetErrorsUntilItOpensAndTheResultListsWhatIsTorn();
         itHasWhatItLoggedAndWhatTheOthersRemember();
         aRetryDoesNotApplyTwice();
@@ -178,6 +182,22 @@ class RebuildIT {
 
         site.lose();
         Disaster.failPoint(deaf, "failCommand", "off", "{}");
+    }
+
+    /** Only the record of one: a real restore needs the shard's agent, which could log the switch in time. */
+    private static void aRestoreInItsLostSecondsIsRefused() {
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(site.cluster().uri()))) {
+            DirtySpans spans = new DirtySpans(cluster.control());
+            spans.begin("switched", inLostSeconds.next());
+
+            Cli.Result refused = site.rebuild("--dry-run");
+            assertThat(refused.status()).isEqualTo(ExitStatus.REFUSED);
+            assertThat(refused.err()).contains("restore switched");
+            site.rebuild("--free-only", "--dry-run").succeeded();
+
+            spans.abandon("switched", inLostSeconds.next());
+        }
     }
 
     private static void routersGetErrorsUntilItOpensAndTheResultListsWhatIsTorn() {
