@@ -45,7 +45,7 @@ final class TypedName {
             throw new WrongUsage(option + " '" + typed + "' is not DB or DB.COLLECTION");
         }
         if (!Namespaces.isUserDatabase(db)) {
-            throw new WrongUsage("the " + db + " database is not restored as data; for users and roles give --users");
+            throw new WrongUsage("the " + db + " database is not restored as data; see 'restore --users' for logins");
         }
     }
 
