@@ -67,7 +67,7 @@ Between the two sizes a member's processor time grows by 6.8 core-s a GB, agains
 
 ## On separate machines
 
-The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on the same cores. These runs are of bc63e6b7 and, with eight cores, of 4598eddc. Neither has the compressed runs or the trial.
+The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on the same cores. These runs are of bc63e6b7 and, with eight cores, of 4598eddc. Neither has the compressed runs or the trial. [Later runs](time-at-size.md#three-shards-that-build-once) have both, and show no gain from them that stands out of the noise.
 
 | | Shared | Each alone |
 |---|---|---|

@@ -100,3 +100,57 @@ The last members were the slower machines: in A they lost 7 to 10% to their host
 
 **The question, written before any machine was borrowed.** Members now build a third each and pull the rest. Over loopback a link costs next to nothing, and a prototype that won there lost on separate machines of eight cores.
 Is the product faster than 58da9248 on two cores and on eight, over real links? Does it ever lose more than 5% to building alone, with slow links, a closed port, or a peer that is slow, frozen or dead? Three shards answer the first, and one shard the second.
+
+The machines were as above. The store was generated with today's packing, so 27.3 GB take 12.2, and both versions read it. It had no TLS, and the members had TLS between them.
+The new version ran with no option but `--from`, `--time` and `--yes`, and a port for sharing that those machines allow. 58da9248 needed `CUTLINE_MEMORY=2GB` and `--method files`. They ran in turn, on two sets of members.
+
+| Seconds from the command | bc63e6b7, first set | fd5cfcf6, second set | 58da9248 |
+|---|---|---|---|
+| The command | 216, 183 | **180, 201** | 253 on the first set; 266, 252 on the second |
+| Against the first table's limit of 85 s | 2.5, 2.2 | **2.1, 2.4** | 3.0, 3.1, 3.0 |
+| Members left behind | 0, 0 | 0, 0 | At least one in each |
+
+| The two runs of fd5cfcf6, in seconds from the order | Half | Last of nine |
+|---|---|---|
+| Build begins | 4.8, 5.2 | 5.4, 5.7 |
+| Files built | 165, 181 | 174, 191 |
+| End | | 177, 194 |
+
+The command takes 3 to 6 s more, to place the order and to see the end. In the first of these runs a request to the store took 13 to 34 ms in each member's median, and the slowest 1% took over 130 to 570 ms.
+
+| Members' time, by the hosts' counters | fd5cfcf6, 180 s | 58da9248, 253 s |
+|---|---|---|
+| Computing in the build | 50% | 55% |
+| Other computing in the agent and `mongod` | 7% | 6% |
+| Sending and receiving, with the kernel's disk work | 21% | 13% |
+| Taken by the host, which grows with the tunnel's traffic | 13% | 6% |
+| Waiting for the disk | 1% | 1% |
+| Idle, mostly for the last shard | 8% | 19% |
+| core-s of a build | 166 to 193 | 230 to 339 |
+| A group's download, times what is stored | 1.09 to 1.10 | About 3 |
+| A group's requests for each GB | 265 to 310 | |
+
+The last shard's machines were slower: its builds used 178 to 193 core-s for the same work, and the first shard's 166 to 173.
+After the runs of 216 and 180 s, all nine members matched the generator.
+
+**A lost machine.** One member, its agent and its build were killed 80 s into the build. The command took 221 s. That shard's builds ended about 25 s after the others', and its two members then read all their files back, as neither could be replaced. Both matched the generator.
+
+**Eight cores.** One shard of 12.9 GB, with a copy of the store on each member's own machine, which is the hardest case for sharing. The hosts took up to 42% of a machine in single runs, so these are rough.
+
+| Case | Commit | The command, s | Each build, s |
+|---|---|---|---|
+| Sharing off | 4598eddc, ae5aa7ea | 32.3, 31.6 | 16, 23, 20; 15, 20, 24 |
+| Shared | 4598eddc, ae5aa7ea | 39.5, 47.8 | 19, 25, 26; 22, 41, 27 |
+| Links of 100 Mbit/s | ae5aa7ea | 40.4 | 19, 28, 23 |
+| One build frozen after 8 s | ae5aa7ea | 39.1 | 19, 20 |
+
+With the store on another machine, which sent 180 MB/s in all, 16 GB took 77 s shared and 135 s with sharing off.
+
+**The answers.** On two cores sharing is 1.2 to 1.5 times as fast as the release, ends all members together, and fetches a third. Where the store is the bound it is 1.75 times as fast. **Where the store costs nothing it loses a fifth to a half,** against an aim of 5%.
+
+**What was missed.**
+
+- The aim of 170 s, by 6% and 18%. The members were busy, and a third of their time went to moving bytes. [What bounds that](build-once.md#what-stands-in-the-way).
+- The aim of 120 requests for each GB, by a factor of 2.2 to 2.6.
+- The forecast for the run of 180 s was 110, which is 39% short. It leaves out what traffic costs the processor. So does the probed limit, which was 48 s.
+- Not run on these machines: a closed port, a slow peer, TLS to the store, and 48 shards.
