@@ -65,6 +65,27 @@ The machine had a load of 200 to 300 on 32 cores, so **only processor time, byte
 The rows of 7.9 GB are from before runs were compressed for the way, and before the trial. The closed ports are from before the pause between calls grew.
 Between the two sizes a member's processor time grows by 6.8 core-s a GB, against 12.2 alone.
 
+## Whole restores on a machine with no other work
+
+`scripts/bench-restore --members 3 --cores 8 --dir /dev/shm/b` with `--size 2GB` and `--size 14GB`, on an AMD EPYC virtual machine of 32 cores. The two commits took turns, each run had new data, and every member's documents matched.
+Each commit generated its own store, and fd5cfcf6 packs a base harder. So the table compares two versions of the product, and does not show the gain of sharing by itself.
+
+| | 58da9248 | fd5cfcf6 |
+|---|---|---|
+| 2 GB, seconds | 15.7, 10.3, 11.1 | 7.6, 7.9, 8.5 |
+| 14 GB, seconds | 27.8, 25.2, 30.2 | 20.3, 18.0, 18.9 |
+| Of those, before the build | 2.7, 2.4, 2.6 | 3.0, 2.6, 2.7 |
+| Of those, after it | 3.3, 3.0, 3.4 | 2.0, 2.0, 2.2 |
+| Slope of each round, MB/s | 990, 800, 630 | 940, 1,190, 1,160 |
+| **Slope between the medians, MB/s** | **720** | **1,100** |
+| core-s a member, 2 GB | 47.3, 35.2, 35.2 | 24.2, 25.2, 26.5 |
+| core-s a member, 14 GB | 164.8, 151.3, 175.1 | 107.3, 101.3, 105.8 |
+| GB from the store, for 14 GB | 22.1, 22.1, 22.1 | 6.8, 6.6, 6.7 |
+| Requests, for 14 GB | 4,002, 4,023, 4,001 | 2,143, 2,127, 2,173 |
+| core-s that the machine waited for its host, in the whole round | 357, 1, 139 | 120, 3, 39 |
+
+The host's other tenants disturbed the first and third rounds, and 58da9248 more. Its slope of 990 comes from a slow run of 2 GB. The second round was quiet for both, and gives a ratio of 1.48, where the medians give 1.53.
+
 ## On separate machines
 
 The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on the same cores. These runs are of bc63e6b7 and, with eight cores, of 4598eddc. Neither has the compressed runs or the trial. [Later runs](time-at-size.md#three-shards-that-build-once) have both, and show no gain from them that stands out of the noise.
@@ -88,6 +109,7 @@ The members of a shard ended within 5 s of each other.
 - **It loses by a fifth where the store costs nothing and the links cost processor time.** In the last row each member gave about 2.5 cores to the tunnel, and read 110 to 210 MB/s from its disk to serve peers that lagged. Its build still used 104 to 109 core-s, against 112 to 140.
   The trial is unlikely to help, as that builder lacks processors and not bytes. Beginning one whenever the pulls lag might, and has not been tried.
 - **A small build loses where it cannot share.** Setting up TLS and a second or third reader cost 4 core-s with closed ports, which is a tenth of a build of 2 GB, and 9 with links of 2 MB/s. Whether large builds stay within 5% was not timed here.
-- The slope on three members of eight cores was not measured, as the machine was never quiet.
+- **The goal of 1.6 GB/s on three members of eight cores was missed by 31%,** with 1.10. That is 1.5 times the slope of 58da9248, and the goal was twice.
+  Between the medians a member's processor time grows by 6.7 core-s a GB, against 10.8. Eight cores allow 1.2 GB/s at that cost, and the goal needs 5.0 or less.
 - A builder that waits for its store holds up its member, even if peers have delivered everything.
 - Each member still merges every index. With 15 indexes, merging once took 11.4 core-s a GB against 13.6 in the prototype, and sent a fifth more.

@@ -38,7 +38,20 @@ If the request then wants a heap that differs by more than half, or the other co
 
 ## What it gained
 
-**The goal of 40% is not shown.** The machine was never quiet. Three runs of 2 GB each, in turn, at a load of 180 to 300, took 25.7, 40.1 and 61.7 s before and 27.7, 46.2 and 49.2 s after, which says nothing.
+**The goal of 40% was missed: a restore of 2 GB takes 22% less time with one member, and 28% less with three.** Those are the medians of `scripts/bench-restore --size 2GB --dir /dev/shm/b`, with eight cores a member, in [the rounds that timed the shared build](build-once.md#whole-restores-on-a-machine-with-no-other-work).
+They include every change between the two commits, such as that build and bases that are packed harder.
+
+| Members | Commit | Whole, s | Before the build | The build | After it | core-s a member |
+|---|---|---|---|---|---|---|
+| 1 | 58da9248 | 9.5, 9.5, 9.9 | 2.1, 2.0, 2.3 | 4.5, 4.5, 4.6 | 3.0, 2.9, 3.0 | 31.6, 32.4, 33.7 |
+| 1 | fd5cfcf6 | 7.4, 7.4, 7.5 | 2.1, 2.1, 2.2 | 3.8, 3.7, 3.7 | 1.6, 1.6, 1.6 | 28.7, 29.1, 28.8 |
+| 3 | 58da9248 | 15.7, 10.3, 11.1 | 2.5, 2.2, 2.1 | 9.4, 5.3, 5.3 | 3.8, 2.8, 3.6 | 47.3, 35.2, 35.2 |
+| 3 | fd5cfcf6 | 7.6, 7.9, 8.5 | 2.4, 2.6, 2.5 | 3.5, 3.4, 3.7 | 1.8, 1.9, 2.4 | 24.2, 25.2, 26.5 |
+
+The goal is 5.7 s with one member and 6.6 s with three, so it is missed by 1.7 and 1.3 s. In the one round that the host left quiet, three members gained 23%.
+One member gained 1.4 s after the build and 0.8 s in it. **The time before the build did not fall**, in spite of the round trips that were taken out, and with three members it rose by 0.3 s. The cause was not looked for.
+
+Earlier runs on a busy machine had shown little. Three runs of 2 GB each, in turn, at a load of 180 to 300, took 25.7, 40.1 and 61.7 s before and 27.7, 46.2 and 49.2 s after, which says nothing.
 So both versions then restored 20 MB at the same moment, three times, at a load of over 200:
 
 | Seconds | Before | After |
@@ -48,7 +61,7 @@ So both versions then restored 20 MB at the same moment, three times, at a load 
 | From its end until the member is ready to stop | 4.3, 2.2, 1.5 | 9.1, 1.7, 4.0 |
 | The whole command | 78.3, 44.2, 38.8 | 74.0, 44.4, 35.1 |
 
-The early JVM halves a build's start. So small a build then waits for the holder's definitions and samples. The saved round trips and waits come to about 2 s, which such a load hides, as cold code takes ten times as long and a round trip does not.
+The early JVM halves a build's start. So small a build then waits for the holder's definitions and samples. By the timeline, the saved round trips and waits come to about 2 s, which such a load hides, as cold code takes ten times as long and a round trip does not.
 
 ## What lost, or was not built
 

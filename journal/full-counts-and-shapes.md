@@ -44,8 +44,8 @@ With the default 4 GB the plan took 94 s and 42 core-s, and at most 386 MB survi
 [The table](../docs/performance.md#awkward-data) has the figures. New shapes were wide documents, long ids, capped and clustered collections, collations, partial indexes, decimals, other languages and `$out`.
 
 - **The forecast gave each document one entry in each index.** An indexed array of 30 has 33, which by the model's own prices is 2.6 times the work. `ArrayEntries` now samples four blocks of up to eight large collections. Reading the model found this; no timing has confirmed the gain.
-- **Text in other languages** cost 19 times plain data for each byte, with 25 times the entries, in one run of 122 MB. A fourth of that was the server's. Only ASCII words shared a question, so each Chinese phrase was asked about alone. Now 1,000 such phrases take under 100 strings. The gain in time was not measured.
-- **Many small collections** fetched 17 MB of 6 stored. The cause was not looked for.
+- **Text in other languages** cost 19 times plain data for each byte, with 25 times the entries, in one run of 122 MB. A fourth of that was the server's. Only ASCII words shared a question, so each Chinese phrase was asked about alone. Now 1,000 such phrases take under 100 strings. A later run of that size, on a quieter machine, cost 17.6 times plain data, so no gain is shown.
+- **Many small collections** fetched 17 MB of 6 stored, and 41 of 17 in a larger run. The cause was not looked for.
 - **Prose** still costs [62% of what it did](words-and-shapes.md), and the goal is half. Nothing was tried.
 
 A first version of the table counted the agents' compilers, and took the forecast from the restore itself, which has none if it ends within 8 s.
