@@ -85,7 +85,9 @@ final class StagedRecoveryIT {
         Document done = rest.get().succeeded().json();
         assertThat(done.getDouble("seconds")).isPositive();
         assertThat(done.getList("collections", Document.class))
-                .contains(Document.parse("{name: 'app.users', verified: 'loaded', documents: 5, indexes: 3}"));
+                .contains(Document.parse("{name: 'app.users', verified: 'loaded', documents: 5, indexes: 3}")
+                        .append("loadedOn", null)
+                        .append("whyLoaded", null));
         assertThat(done)
                 .containsEntry("blockedSeconds", null)
                 .containsEntry("scope", "the cluster except qa, app.ord*");
