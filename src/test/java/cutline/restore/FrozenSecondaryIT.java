@@ -108,6 +108,8 @@ class FrozenSecondaryIT {
             Node secondary = sandbox.cluster().config().secondaries().getFirst();
             String database = "slow" + attempt;
             Document result = new Document();
+            // With the earlier ones there would be enough collections to be renamed together, past the router's trap.
+            new Rewinding(sandbox, attempt == 0 ? "shop" : "slow" + (attempt - 1)).run("{dropDatabase: 1}");
 
             makeNearest(secondary);
 
