@@ -154,3 +154,8 @@ With the store on another machine, which sent 180 MB/s in all, 16 GB took 77 s s
 - The aim of 120 requests for each GB, by a factor of 2.2 to 2.6.
 - The forecast for the run of 180 s was 110, which is 39% short. It leaves out what traffic costs the processor. So does the probed limit, which was 48 s.
 - Not run on these machines: a closed port, a slow peer, TLS to the store, and 48 shards.
+
+## 48 shards that build once
+
+**The question, written before any machine was borrowed.** The shared download won on three shards and lost on 48, where some group always has a bad member. Does building once hold on 48 shards of 27 GB, with default settings?
+Does the last member end within 1.15 times the median, with none left behind? What do 147 agents, their records and their bulletins cost the config group, and does anything grow with the number of shards? Only 48 shards can say.
