@@ -82,6 +82,13 @@ public final class PrivateServer {
         }));
     }
 
+    /** An empty one, which takes writes. */
+    public static PrivateServer started(ScratchFolder folder, MongodProgram program, Clock clock) {
+        PrivateServer server = new PrivateServer(folder, program, Listening.PRIVATE, clock);
+        server.start();
+        return server;
+    }
+
     /** Ask again after a restart. */
     public Hosts hosts() {
         return running().hosts();

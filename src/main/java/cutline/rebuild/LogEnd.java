@@ -26,7 +26,7 @@ public record LogEnd(ClusterTime settled, ClusterTime read) {
                 : new LogEnd(shard.log().settled(), position.time());
     }
 
-    static LogPosition positionOf(GroupView shard) {
+    public static LogPosition positionOf(GroupView shard) {
         LogPosition position = shard.log().position();
         if (position == null || shard.coverage().baseFor(shard.log().settled()).isEmpty()) {
             throw new Refused(

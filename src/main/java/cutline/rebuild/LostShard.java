@@ -147,7 +147,7 @@ public record LostShard(
         return Fields.flag(hello, "isreplicaset", false) && !hello.containsKey("setName");
     }
 
-    private static void requireEmpty(String shard, String host, BsonDocument hello, LogEnd end) {
+    public static void requireEmpty(String shard, String host, BsonDocument hello, LogEnd end) {
         if (isUninitiated(hello)) {
             return;
         }
@@ -173,7 +173,7 @@ public record LostShard(
                                 + " want it, stop it and empty its data folder");
     }
 
-    private static void requireSoundHistory(Archive archive, GroupView stored) {
+    public static void requireSoundHistory(Archive archive, GroupView stored) {
         for (Withdrawal bad : archive.withdrawals().awaitingImage(stored)) {
             throw new Refused(
                     Refused.Kind.TIME,

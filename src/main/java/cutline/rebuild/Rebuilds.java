@@ -68,7 +68,7 @@ public final class Rebuilds {
                 .finish(new Result(rebuild.id(), rebuild.kind(), false, null, "cancelled by " + cancelledBy, 0, 0));
     }
 
-    static Refused beyondRebuild(String why) {
+    public static Refused beyondRebuild(String why) {
         return new Refused(why + ", which a rebuild cannot make right; restore the whole cluster");
     }
 }

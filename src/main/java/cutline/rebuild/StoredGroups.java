@@ -34,7 +34,7 @@ public final class StoredGroups {
     }
 
     /** As it is now. Of the replica sets that have had the name, it is the latest. */
-    GroupView view(String shard) {
+    public GroupView view(String shard) {
         LedgerState ledger = archive.contents();
         return ledger.groups().stream()
                 .filter(group -> group.shard().equals(shard))
@@ -53,7 +53,7 @@ public final class StoredGroups {
     }
 
     /** After its last entry, which is beyond the settled time if a transaction was prepared then. */
-    GroupAt atLastEntry(GroupView lost) {
+    public GroupAt atLastEntry(GroupView lost) {
         ClusterTime last = LogEnd.positionOf(lost).time();
         Base base = lost.coverage().baseFor(lost.log().settled()).orElseThrow();
         return new GroupAt(reader, lost.sources(base, last));

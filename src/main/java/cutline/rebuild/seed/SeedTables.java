@@ -22,21 +22,21 @@ import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
 /** Writes the tables that are the server's own into a standalone server, so that it can start as a member of a replica set. */
-record SeedTables(Endpoint server) {
+public record SeedTables(Endpoint server) {
     private static final String LOCAL = "local";
     private static final int DOCUMENTS_AT_ONCE = 500;
     private static final BsonDocument ID_INDEX =
             Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
 
     /** A table of {@code config} that no log has. Every member gives it the same UUID. */
-    static CatalogEntry unlogged(String name, Anchor anchor, List<BsonDocument> indexes) {
+    public static CatalogEntry unlogged(String name, Anchor anchor, List<BsonDocument> indexes) {
         UUID hash = UUID.nameUUIDFromBytes((anchor.time() + name).getBytes(StandardCharsets.UTF_8));
         // The server takes only version 4.
         long high = (hash.getMostSignificantBits() & ~0xF000L) | 0x4000L;
         return inConfig(name, new UUID(high, hash.getLeastSignificantBits()), indexes);
     }
 
-    static CatalogEntry inConfig(String name, UUID uuid, List<BsonDocument> indexes) {
+    public static CatalogEntry inConfig(String name, UUID uuid, List<BsonDocument> indexes) {
         return new CatalogEntry(
                 Server.CONFIG,
                 name,
@@ -46,7 +46,7 @@ record SeedTables(Endpoint server) {
     }
 
     /** A namesake that the server made for itself is renamed, and is left to {@link #dropOthers}. */
-    void write(CatalogEntry table, List<BsonDocument> documents) {
+    public void write(CatalogEntry table, List<BsonDocument> documents) {
         Name name = new Name(table.db(), table.name());
         apply(List.of(Creation.replayed(name, table.uuid(), table.options(), table.indexes())));
         for (List<BsonDocument> some : Lists.partition(documents, DOCUMENTS_AT_ONCE)) {
@@ -58,7 +58,7 @@ record SeedTables(Endpoint server) {
     }
 
     /** Anything else in {@code admin} or {@code config} has another UUID on each member. */
-    void dropOthers(Set<UUID> wanted) {
+    public void dropOthers(Set<UUID> wanted) {
         for (String db : List.of(Server.ADMIN, Server.CONFIG)) {
             for (BsonDocument listed : server.all(db, Server.command("listCollections"))) {
                 if (!wanted.contains(
@@ -69,7 +69,7 @@ record SeedTables(Endpoint server) {
         }
     }
 
-    void join(BsonDocument replicaSet, Anchor anchor, long oplogBytes) {
+    public void join(BsonDocument replicaSet, Anchor anchor, long oplogBytes) {
         server.run(LOCAL, Fields.of("create", MemberOplog.COLLECTION, "capped", true, "size", oplogBytes));
         insert(MemberOplog.COLLECTION, new RawBsonDocument(anchor.entry()));
         insert("system.replset", replicaSet);
