@@ -1,9 +1,12 @@
 package cutline.rebuild;
 
+import cutline.archive.Group;
 import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonObjectId;
@@ -17,7 +20,7 @@ public record Anchor(ClusterTime time, long term) {
     /** Routers ignore a primary whose term is below the last they saw, and the lost seconds may have held elections. */
     private static final long TERMS_SKIPPED = 1000;
 
-    static Anchor after(LogPosition last, ClusterTime now) {
+    public static Anchor after(LogPosition last, ClusterTime now) {
         return new Anchor(now.max(last.time().next()), last.term() + TERMS_SKIPPED);
     }
 
@@ -33,6 +36,16 @@ public record Anchor(ClusterTime time, long term) {
         return RawDocument.of(
                         entry.append("wall", new BsonDateTime(time.instant().toEpochMilli())))
                 .copy();
+    }
+
+    /** The configuration that goes with it. With its old id, it is the same group to the store. */
+    public BsonDocument replicaSet(Group group, List<String> hosts, int version) {
+        List<BsonDocument> members = IntStream.range(0, hosts.size())
+                .mapToObj(id -> Fields.of("_id", id, "host", hosts.get(id)))
+                .toList();
+        BsonDocument replicaSet = Fields.of("_id", group.name(), "version", version, "term", term);
+        replicaSet.putAll(Fields.of("protocolVersion", 1L, "members", members));
+        return replicaSet.append("settings", Fields.of("replicaSetId", new BsonObjectId(new ObjectId(group.id()))));
     }
 
     LogPosition position() {

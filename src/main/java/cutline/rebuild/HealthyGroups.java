@@ -27,7 +27,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /** The primaries of the config group, and of every shard but the lost one. Any of them can take part in a transaction. */
-final class HealthyGroups implements AutoCloseable {
+public final class HealthyGroups implements AutoCloseable {
     private static final int AT_ONCE = 16;
 
     /** Each shard's part in these can be done twice, or late. */
@@ -118,12 +118,12 @@ final class HealthyGroups implements AutoCloseable {
     }
 
     /** {@code coordinator} is a row of {@link Namespaces#DDL_COORDINATORS}. */
-    static String describeCommand(BsonDocument coordinator) {
+    public static String describeCommand(BsonDocument coordinator) {
         return kindOf(coordinator) + " on " + Fields.text(coordinator.getDocument("_id"), "namespace");
     }
 
     /** The server adds a version to some. */
-    private static String kindOf(BsonDocument coordinator) {
+    public static String kindOf(BsonDocument coordinator) {
         return Fields.text(coordinator.getDocument("_id"), "operationType").replaceFirst("_V\\d+$", "");
     }
 

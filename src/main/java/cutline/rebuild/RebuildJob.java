@@ -31,12 +31,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonObjectId;
-import org.bson.types.ObjectId;
 import org.jspecify.annotations.Nullable;
 
 /** Leads a rebuild, as the config group's holder. {@link RebuildState} lists the steps, and a successor repeats the one that was cut short. */
@@ -215,16 +212,8 @@ public final class RebuildJob implements Job {
         BsonDocument listed = groups.config()
                 .find(Server.CONFIG, "shards", Fields.of("_id", shard.shard()))
                 .getFirst();
-        List<String> hosts = rows.state().hosts();
-        List<BsonDocument> members = IntStream.range(0, hosts.size())
-                .mapToObj(id -> Fields.of("_id", id, "host", hosts.get(id)))
-                .toList();
         int version = listed.getNumber("replSetConfigVersion", new BsonInt32(0)).intValue() + CONFIG_VERSIONS_SKIPPED;
-        BsonDocument replicaSet = Fields.of("_id", shard.name(), "version", version, "term", anchor.term());
-        replicaSet.putAll(Fields.of("protocolVersion", 1L, "members", members));
-        // With its old id it is the same group to the store.
-        replicaSet.put("settings", Fields.of("replicaSetId", new BsonObjectId(new ObjectId(shard.id()))));
-
+        BsonDocument replicaSet = anchor.replicaSet(shard, rows.state().hosts(), version);
         return new SeedPlan(store, List.of(agent.group(), shard), anchor, replicaSet, groups.tablesFor(shard.shard()));
     }
 

@@ -27,6 +27,8 @@ public record SeedTables(Endpoint server) {
     private static final int DOCUMENTS_AT_ONCE = 500;
     private static final BsonDocument ID_INDEX =
             Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+    private static final BsonDocument SESSIONS_INDEX =
+            BsonDocument.parse("{v: 2, key: {lastUse: 1}, name: 'lsidTTLIndex', expireAfterSeconds: 1800}");
 
     /** A table of {@code config} that no log has. Every member gives it the same UUID. */
     public static CatalogEntry unlogged(String name, Anchor anchor, List<BsonDocument> indexes) {
@@ -34,6 +36,11 @@ public record SeedTables(Endpoint server) {
         // The server takes only version 4.
         long high = (hash.getMostSignificantBits() & ~0xF000L) | 0x4000L;
         return inConfig(name, new UUID(high, hash.getLeastSignificantBits()), indexes);
+    }
+
+    /** {@code uuid} is the one that the routing has for it. */
+    public static CatalogEntry sessions(UUID uuid) {
+        return inConfig("system.sessions", uuid, List.of(SESSIONS_INDEX));
     }
 
     public static CatalogEntry inConfig(String name, UUID uuid, List<BsonDocument> indexes) {

@@ -49,8 +49,6 @@ import org.bson.RawBsonDocument;
 /** Makes the data folder of one member of a lost shard: just what the shard's mended log holds at the anchor. */
 final class ShardSeed {
     private static final String VIEWS = "system.views";
-    private static final BsonDocument SESSIONS_INDEX =
-            BsonDocument.parse("{v: 2, key: {lastUse: 1}, name: 'lsidTTLIndex', expireAfterSeconds: 1800}");
     private static final BsonDocument TRANSACTIONS_INDEX = BsonDocument.parse("""
             {v: 2, key: {parentLsid: 1, '_id.txnNumber': 1, _id: 1}, name: 'parent_lsid',
                 partialFilterExpression: {parentLsid: {$exists: true}}}""");
@@ -152,7 +150,7 @@ final class ShardSeed {
             Name name = StoredRouting.nameOf(sharding);
             if (name.toString().equals("config.system.sessions")
                     && sharding.chunks().shards().contains(shard)) {
-                write(server, SeedTables.inConfig(name.collection(), uuid, List.of(SESSIONS_INDEX)), List.of());
+                write(server, SeedTables.sessions(uuid), List.of());
             }
         });
         catalog.stream().filter(entry -> !Namespaces.isUserDatabase(entry.db())).forEach(entry -> copy(server, entry));
