@@ -77,14 +77,14 @@ final class MachineProbes {
         }
     }
 
+    /** The peers come first, as a restore that does not wait for the answer will soon want their ports. */
     private void answer(ProbeRequest request) {
         Optional<PeerProbe> ways = attempt("its port", () -> listen(request));
         Optional<Turn> turn = attempt("its machine", this::turn);
+        Optional<PeerProbe.Found> found = ways.flatMap(probe -> attempt(
+                "its way to its peers",
+                () -> Optional.of(probe.call(turn.map(Turn::readers).orElse(List.of())))));
         Optional<Probed> probed = turn.flatMap(own -> attempt("its machine", () -> measure(request, own)));
-        Optional<PeerProbe.Found> found = ways.filter(_ -> !isBusy())
-                .flatMap(probe -> attempt(
-                        "its way to its peers",
-                        () -> Optional.of(probe.call(turn.map(Turn::readers).orElse(List.of())))));
         // One that an operation has cut short is left unanswered, so that it is asked again.
         if (probed.isPresent() || !isBusy()) {
             attempt(
@@ -110,8 +110,7 @@ final class MachineProbes {
                         host,
                         request.id(),
                         probed.hardware()
-                                .receiving(ways.map(PeerProbe.Found::bytesPerSecond)
-                                        .orElse(null))
+                                .receiving(ways.map(PeerProbe.Found::rates).orElse(null))
                                 .orElse(kept),
                         probed.wasCold() ? null : store,
                         ways.map(PeerProbe.Found::unreached)
@@ -134,9 +133,12 @@ final class MachineProbes {
     }
 
     private Optional<Probed> measure(ProbeRequest request, Turn turn) {
-        Duration start = context.clock().uptime();
+        Duration askedAt = ProbeRequest.rows(context.control())
+                .get(Rows.ONLY)
+                .map(row -> context.clock().uptime().minus(row.age()))
+                .orElseGet(context.clock()::uptime);
         Optional<StoreProbe.Found> read = Optional.ofNullable(request.store())
-                .flatMap(store -> attempt("its way to the store", () -> read(context.archive(store), turn)));
+                .flatMap(store -> attempt("its way to the store", () -> read(context.archive(store), turn, askedAt)));
         boolean cold =
                 !hasRead && read.filter(StoreProbe.Found::keptProcessBusy).isPresent();
         hasRead |= read.isPresent();
@@ -145,11 +147,14 @@ final class MachineProbes {
         if (request.onlyWhatIsUnknown() && isKnown()) {
             return Optional.of(new Probed(new Hardware(cores, null, null, rates), cold));
         }
-        Duration wait = (read.isPresent() ? StoreProbe.TIME : Duration.ZERO)
-                .plus(DiskProbe.TIME.multipliedBy(turn.disksBefore()))
-                .minus(context.clock().since(start));
-        context.clock().sleep(Comparators.max(Duration.ZERO, wait));
-        if (isBusy()) {
+        Duration wait = DiskProbe.TIME.multipliedBy(turn.disksBefore());
+        if (read.isPresent()) {
+            wait = wait.plus(Comparators.max(
+                    Duration.ZERO, StoreProbe.TIME.minus(context.clock().since(askedAt))));
+        }
+        context.clock().sleep(wait);
+        // An operation that began moments after the request is still being checked.
+        if ((wait.isPositive() || request.store() != null) && isBusy()) {
             return Optional.empty();
         }
         double speed = ProcessorProbe.speed(cores);
@@ -197,7 +202,7 @@ final class MachineProbes {
     }
 
     /** What this shard would most likely be restored from: its namesake, or else any of the store's shards. */
-    private Optional<StoreProbe.Found> read(Archive archive, Turn turn) {
+    private Optional<StoreProbe.Found> read(Archive archive, Turn turn, Duration askedAt) {
         List<Group> groups = archive.contents().groups().reversed();
         List<Group> shards = groups.stream()
                 .filter(group -> group.role() != Group.Role.CONFIG)
@@ -214,6 +219,7 @@ final class MachineProbes {
                         Archive.groupFolder(group.id()) + "/",
                         turn.readers().size(),
                         turn.readsOnAlone(),
+                        askedAt,
                         context.clock()));
     }
 

@@ -9,13 +9,18 @@ import cutline.control.OpenPort;
 import cutline.control.Rows;
 import cutline.filebuild.peers.PeerPort;
 import cutline.hardware.LinkProbe;
+import cutline.hardware.PeerRates;
+import cutline.hardware.TrafficMeter;
 import cutline.job.AgentContext;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,28 +32,39 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerProbe {
     private static final Logger LOG = LoggerFactory.getLogger(PeerProbe.class);
-    /** The others call when they have measured their machines. */
-    private static final Duration OPEN_FOR = Duration.ofSeconds(20);
+    /** For a peer that hears the request late. */
+    private static final Duration OPEN_FOR = Duration.ofSeconds(10);
+    /** No build can want the port so soon after an operation has begun. */
+    private static final Duration OPEN_WHEN_BUSY = Duration.ofMillis(500);
 
     private static final Duration AWAITS_A_PEER = Duration.ofSeconds(2);
-    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration POLL = Duration.ofMillis(50);
 
     private final AgentContext context;
     private final Clock clock;
     private final String id;
     private final List<String> peers;
     private final Rows<OpenPort> ports;
+    private final TrafficMeter traffic;
+    private volatile LongSupplier sentBytes = () -> 0;
     private volatile boolean isOver;
+    private @Nullable Duration busySince;
 
-    /** @param bytesPerSecond from all that were timed, together; null if none was */
-    record Found(@Nullable Long bytesPerSecond, List<Unreached> unreached) {}
+    /** @param rates null if no peer was timed */
+    record Found(@Nullable PeerRates rates, List<Unreached> unreached) {}
 
-    private record Call(long bytesPerSecond, @Nullable Unreached unreached) {}
+    private record Call(
+            LinkProbe.Received received, @Nullable Unreached unreached) {
+        static Call failed(String peer, OpenPort port, String why) {
+            return new Call(new LinkProbe.Received(0, 0), new Unreached(peer, port.address(), why));
+        }
+    }
 
     PeerProbe(AgentContext context, String id) {
         this.context = context;
         this.clock = context.clock();
         this.id = id;
+        this.traffic = new TrafficMeter(clock);
         this.ports = OpenPort.rows(context.control());
         this.peers = LiveAgents.of(context.control()).in(context.group()::equals).all().stream()
                 .filter(agent -> agent.peerAddress().isPresent())
@@ -57,11 +73,11 @@ final class PeerProbe {
                 .toList();
     }
 
-    /** In the background. A build wants the same port, so it is closed as soon as {@code isBusy}. */
+    /** In the background. A build wants the same port, so it is closed soon after {@code isBusy}. */
     Thread listen(PeerPort port, BooleanSupplier isBusy) {
         Duration start = clock.uptime();
         BooleanSupplier isWanted =
-                () -> !isOver && !isBusy.getAsBoolean() && clock.since(start).compareTo(OPEN_FOR) < 0;
+                () -> !isOver && !hasBeenBusy(isBusy) && clock.since(start).compareTo(OPEN_FOR) < 0;
         return Thread.startVirtualThread(() -> {
             try {
                 if (!peers.isEmpty()) {
@@ -77,24 +93,60 @@ final class PeerProbe {
         isOver = true;
     }
 
-    /** @param timed the peers whose links may be filled for a moment */
+    /**
+     * All wait for each other's ports, so they call at the same time, as builds do.
+     *
+     * @param timed the peers whose links may be filled for a moment
+     */
     Found call(List<String> timed) {
+        Map<String, OpenPort> open = awaitPorts();
+        if (open.keySet().stream().anyMatch(timed::contains)) {
+            traffic.endQuiet();
+        }
+        long sentBefore = sentBytes.getAsLong();
         List<Call> calls = Parallel.flatMap(
-                        Math.max(1, peers.size()),
-                        peers,
-                        peer -> call(peer, timed.contains(peer)).stream().toList())
+                        Math.max(1, open.size()),
+                        List.copyOf(open.entrySet()),
+                        peer -> call(peer.getKey(), peer.getValue(), timed.contains(peer.getKey())).stream()
+                                .toList())
                 .toList();
-        long rate = calls.stream().mapToLong(Call::bytesPerSecond).sum();
+        long received =
+                calls.stream().mapToLong(call -> call.received().bytes()).sum();
+        long rate = calls.stream()
+                .mapToLong(call -> call.received().bytesPerSecond())
+                .sum();
         return new Found(
-                rate > 0 ? rate : null,
+                rate > 0
+                        ? new PeerRates(rate, traffic.secondsSpent() / (received + sentBytes.getAsLong() - sentBefore))
+                        : null,
                 calls.stream()
                         .flatMap(call -> Stream.ofNullable(call.unreached()))
                         .toList());
     }
 
+    private boolean hasBeenBusy(BooleanSupplier isBusy) {
+        if (busySince == null && isBusy.getAsBoolean()) {
+            busySince = clock.uptime();
+        }
+        return busySince != null && clock.since(busySince).compareTo(OPEN_WHEN_BUSY) >= 0;
+    }
+
+    private Map<String, OpenPort> awaitPorts() {
+        Duration start = clock.uptime();
+        Map<String, OpenPort> open = new TreeMap<>();
+        while (true) {
+            peers.forEach(peer -> open.computeIfAbsent(peer, _ -> portOf(peer).orElse(null)));
+            if (open.size() == peers.size() || clock.since(start).compareTo(AWAITS_A_PEER) >= 0) {
+                return open;
+            }
+            clock.sleep(POLL);
+        }
+    }
+
     private void answer(PeerPort port, BooleanSupplier isWanted) {
         String host = context.member().host();
         try (LinkProbe link = new LinkProbe(port, id)) {
+            sentBytes = link::sentBytes;
             ports.put(host, new OpenPort(id, link.address(), null));
             link.answer(peers.size(), isWanted);
             ports.deleteIf(host, _ -> true);
@@ -103,26 +155,17 @@ final class PeerProbe {
         }
     }
 
-    private Optional<Call> call(String peer, boolean isTimed) {
-        Duration start = clock.uptime();
-        Optional<OpenPort> open = portOf(peer);
-        while (open.isEmpty() && clock.since(start).compareTo(AWAITS_A_PEER) < 0) {
-            clock.sleep(POLL);
-            open = portOf(peer);
+    private Optional<Call> call(String peer, OpenPort port, boolean isTimed) {
+        if (port.trouble() != null) {
+            return Optional.of(Call.failed(peer, port, port.trouble()));
         }
-        return open.flatMap(port -> {
-            if (port.trouble() != null) {
-                return Optional.of(new Call(0, new Unreached(peer, port.address(), port.trouble())));
-            }
-            try {
-                return Optional.of(new Call(
-                        LinkProbe.bytesPerSecond(port.address(), id, isTimed ? LinkProbe.TIME : Duration.ZERO, clock),
-                        null));
-            } catch (IOException e) {
-                String why = e instanceof SocketTimeoutException ? "no answer" : String.valueOf(e.getMessage());
-                return portOf(peer).map(_ -> new Call(0, new Unreached(peer, port.address(), why)));
-            }
-        });
+        try {
+            return Optional.of(new Call(
+                    LinkProbe.call(port.address(), id, isTimed ? LinkProbe.TIME : Duration.ZERO, clock), null));
+        } catch (IOException e) {
+            String why = e instanceof SocketTimeoutException ? "no answer" : String.valueOf(e.getMessage());
+            return portOf(peer).map(_ -> Call.failed(peer, port, why));
+        }
     }
 
     private Optional<OpenPort> portOf(String peer) {

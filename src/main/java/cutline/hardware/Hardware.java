@@ -8,14 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cores that its agent may use
  * @param coreSpeed of each while all are busy, where 1 is that of the machines in docs/performance.md
- * @param peerBytesPerSecond that it receives from the other members of its group together
  */
 public record Hardware(
         int cores,
         @Nullable Double coreSpeed,
         @Nullable DiskRates disk,
         @Nullable StoreRates store,
-        @Nullable Long peerBytesPerSecond) {
+        @Nullable PeerRates peers) {
     public Hardware(int cores, @Nullable Double coreSpeed, @Nullable DiskRates disk, @Nullable StoreRates store) {
         this(cores, coreSpeed, disk, store, null);
     }
@@ -36,20 +35,31 @@ public record Hardware(
         return Objects.requireNonNullElse(coreSpeed, 1.0);
     }
 
+    /**
+     * For how long that traffic keeps the whole machine busy. A way that has not been measured is taken to cost as the other.
+     *
+     * @param peerBytes sent and received together
+     */
+    public double secondsOfTraffic(long storeBytes, long peerBytes) {
+        double toPeers = peers == null ? 0 : peers.machineSecondsPerByte();
+        double toStore = store == null ? toPeers : store.machineSecondsPerByte();
+        return toStore * storeBytes + (peers == null ? toStore : toPeers) * peerBytes;
+    }
+
     public boolean isMeasured(Limit.Resource resource) {
         return switch (resource) {
             case PROCESSOR -> coreSpeed != null;
             case DISK -> disk != null;
             case STORE -> store != null;
-            case LINK -> peerBytesPerSecond != null;
+            case LINK -> peers != null;
         };
     }
 
     public Hardware withoutStore() {
-        return new Hardware(cores, coreSpeed, disk, null, peerBytesPerSecond);
+        return new Hardware(cores, coreSpeed, disk, null, peers);
     }
 
-    public Hardware receiving(@Nullable Long fromPeers) {
+    public Hardware receiving(@Nullable PeerRates fromPeers) {
         return new Hardware(cores, coreSpeed, disk, store, fromPeers);
     }
 
@@ -60,6 +70,6 @@ public record Hardware(
                 coreSpeed == null ? other.coreSpeed : coreSpeed,
                 disk == null ? other.disk : disk,
                 store == null ? other.store : store,
-                peerBytesPerSecond == null ? other.peerBytesPerSecond : peerBytesPerSecond);
+                peers == null ? other.peers : peers);
     }
 }

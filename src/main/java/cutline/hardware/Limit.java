@@ -13,13 +13,16 @@ import java.util.stream.Stream;
 
 /**
  * The least time that some hardware could need: each byte is fetched once, passes the two codecs once, and is written once
- * on each member. A disk or a store that has not been measured sets no limit.
+ * on each member. The processors also carry the traffic. A disk or a store that has not been measured sets no limit.
  *
  * @param bound the resource with its size, such as "a disk of 125 MB/s"
  */
 public record Limit(double seconds, Resource resource, String bound) {
     /** Zstandard one way and Snappy the other, on a core of speed 1. See journal/measured-hardware.md. */
     private static final double CORE_SECONDS_A_BYTE = 3.8e-9;
+
+    /** From this share of the processors' time on, the traffic is named. */
+    private static final double NOTABLE_TRAFFIC = 0.2;
 
     private static final Ordering<Limit> BY_TIME = Ordering.from(Comparator.comparingDouble(Limit::seconds));
 
@@ -40,10 +43,7 @@ public record Limit(double seconds, Resource resource, String bound) {
     public static Limit ofRestore(List<Hardware> members, Demand demand) {
         List<Hardware> all = members.isEmpty() ? List.of(Hardware.USUAL) : members;
         List<Limit> limits = new ArrayList<>();
-        limits.add(ofProcessors(
-                CORE_SECONDS_A_BYTE * demand.rawBytes(),
-                all.stream().mapToDouble(Hardware::usualCores).sum(),
-                all.stream().mapToInt(Hardware::cores).sum()));
+        limits.add(BY_TIME.min(ofBuilding(all, demand, all.size()), ofBuilding(all, demand, 1)));
         ofMajority(all, member -> ofFiles(member, demand)).ifPresent(limits::add);
         List<StoreRates> rates = all.stream()
                 .flatMap(member -> Stream.ofNullable(member.store()))
@@ -56,13 +56,27 @@ public record Limit(double seconds, Resource resource, String bound) {
         return longest(limits);
     }
 
+    /** Each member fetches and packs one of so many {@code parts}, pulls the others, and sends as much as it pulls. */
+    private static Limit ofBuilding(List<Hardware> members, Demand demand, int parts) {
+        long fetched = demand.storedBytes() / parts;
+        long exchanged = 2 * (demand.storedBytes() - fetched);
+        return ofProcessors(
+                CORE_SECONDS_A_BYTE * demand.rawBytes() * members.size() / parts,
+                members.stream()
+                        .mapToDouble(member -> member.usualCores() * member.secondsOfTraffic(fetched, exchanged))
+                        .sum(),
+                members.stream().mapToDouble(Hardware::usualCores).sum(),
+                members.stream().mapToInt(Hardware::cores).sum());
+    }
+
     /** The group fetches each byte once, and each member receives them all, from the store or from its peers. */
     private static Limit ofReceiving(long bytes, long link, List<StoreRates> rates, List<Hardware> members) {
         long ofGroup = rates.stream()
                 .mapToLong(each -> each.shareBytesPerSecond() * each.readers())
                 .reduce(link, Math::max);
         long fromPeers = members.stream()
-                .flatMap(member -> Stream.ofNullable(member.peerBytesPerSecond()))
+                .flatMap(member -> Stream.ofNullable(member.peers()))
+                .map(PeerRates::bytesPerSecond)
                 .reduce(0L, Math::max);
         if (fromPeers == 0) {
             return ofStore(bytes, link);
@@ -74,7 +88,7 @@ public record Limit(double seconds, Resource resource, String bound) {
     /** For a full copy of one group, which {@code holder} makes alone. It is taken to send as fast as it fetches. */
     public static Limit ofBackup(Hardware holder, Demand demand) {
         List<Limit> limits = new ArrayList<>();
-        limits.add(ofProcessors(CORE_SECONDS_A_BYTE * demand.rawBytes(), holder.usualCores(), holder.cores()));
+        limits.add(ofBuilding(List.of(holder), demand, 1));
         ofFiles(holder, demand).ifPresent(limits::add);
         Optional.ofNullable(holder.store())
                 .ifPresent(rates -> limits.add(ofStore(demand.storedBytes(), rates.bestBytesPerSecond())));
@@ -95,8 +109,11 @@ public record Limit(double seconds, Resource resource, String bound) {
                 .findFirst();
     }
 
-    public static Limit ofProcessors(double usualCoreSeconds, double usualCores, int cores) {
-        return new Limit(usualCoreSeconds / usualCores, Resource.PROCESSOR, Units.count(cores, "processor core"));
+    /** {@code work} and {@code traffic} are in seconds of a core of speed 1. */
+    public static Limit ofProcessors(double work, double traffic, double usualCores, int cores) {
+        String also = traffic > NOTABLE_TRAFFIC * (work + traffic) ? " that the network's traffic also keeps busy" : "";
+        return new Limit(
+                (work + traffic) / usualCores, Resource.PROCESSOR, Units.count(cores, "processor core") + also);
     }
 
     public static Limit ofDisk(long bytes, long bytesPerSecond) {

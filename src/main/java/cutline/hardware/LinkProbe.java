@@ -13,13 +13,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tries the port that a member's builds would use. A caller names the probe, and is sent zeros, so nothing needs guarding. */
 public final class LinkProbe implements AutoCloseable {
-    public static final Duration TIME = Duration.ofMillis(300);
+    public static final Duration TIME = Duration.ofMillis(600);
 
     private static final Logger LOG = LoggerFactory.getLogger(LinkProbe.class);
     private static final int PATIENCE_MILLIS = 2500;
@@ -30,6 +31,10 @@ public final class LinkProbe implements AutoCloseable {
     private final ServerSocket socket = new ServerSocket();
     private final String id;
     private final String address;
+    private final LongAdder sent = new LongAdder();
+
+    /** What one call has read. */
+    public record Received(long bytes, long bytesPerSecond) {}
 
     public LinkProbe(PeerPort port, String id) throws IOException {
         this.id = id;
@@ -44,6 +49,11 @@ public final class LinkProbe implements AutoCloseable {
 
     public String address() {
         return address;
+    }
+
+    /** To all callers so far. */
+    public long sentBytes() {
+        return sent.sum();
     }
 
     /** Until so many have called, or it is no longer wanted. */
@@ -63,8 +73,8 @@ public final class LinkProbe implements AutoCloseable {
         }
     }
 
-    /** How fast {@code address} sends, over at most {@code time}. It fails unless the probe {@code id} answers there. */
-    public static long bytesPerSecond(String address, String id, Duration time, Clock clock) throws IOException {
+    /** Reads from {@code address} for at most {@code time}. It fails unless the probe {@code id} answers there. */
+    public static Received call(String address, String id, Duration time, Clock clock) throws IOException {
         HostAndPort parts = HostAndPort.fromString(address);
         try (Socket peer = new Socket()) {
             peer.connect(new InetSocketAddress(parts.getHost(), parts.getPort()), PATIENCE_MILLIS);
@@ -80,7 +90,9 @@ public final class LinkProbe implements AutoCloseable {
             for (int read = 0; read >= 0 && clock.since(start).compareTo(time) < 0; read = zeros.read(buffer)) {
                 bytes += read;
             }
-            return Math.round(bytes * 1e9 / Math.max(1, clock.since(start).toNanos()));
+            return new Received(
+                    bytes,
+                    Math.round(bytes * 1e9 / Math.max(1, clock.since(start).toNanos())));
         }
     }
 
@@ -98,11 +110,12 @@ public final class LinkProbe implements AutoCloseable {
         }
     }
 
-    private static void sendZeros(Socket caller) {
+    private void sendZeros(Socket caller) {
         byte[] zeros = new byte[BUFFER_BYTES];
         try (caller) {
-            for (int sent = 0; sent < MOST_BYTES; sent += zeros.length) {
+            for (int bytes = 0; bytes < MOST_BYTES; bytes += zeros.length) {
                 caller.getOutputStream().write(zeros);
+                sent.add(zeros.length);
             }
         } catch (IOException e) {
             LOG.debug("the caller has had enough", e);

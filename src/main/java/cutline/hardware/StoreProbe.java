@@ -17,23 +17,24 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /**
- * Reads ranges of one folder's large objects as fast as it can, and writes nothing. Every member starts at about the same
- * time, so each finds its share of the store. One of each group then goes on alone, and finds what its link carries.
+ * Reads ranges of one folder's large objects as fast as it can, and writes nothing. Every member times the same moment after
+ * the request, so each finds its share of the store. One of each group then goes on alone, and finds what its link carries.
  */
 public final class StoreProbe {
-    /** For the connections, the compiler, and the members that start a little later. */
-    private static final Duration WARMING = Duration.ofMillis(1500);
+    /** From the request until the moment that all time. Members take different times to hear it and to open the store. */
+    private static final Duration LEAD = Duration.ofSeconds(3);
+    /** For the connections and the compiler. A member that cannot have this within the lead is late. */
+    private static final Duration LEAST_WARMING = Duration.ofSeconds(1);
 
-    private static final Duration WINDOW = Duration.ofSeconds(1);
-    /** So that the others' last requests have ended, and their windows too if they began later. */
-    private static final Duration SLACK = Duration.ofMillis(600);
+    private static final Duration WINDOW = Duration.ofMillis(1500);
+    /** So that the others' last requests have ended, and their windows too if they were a little late. */
+    private static final Duration SLACK = Duration.ofMillis(500);
 
-    private static final Duration QUIET = Duration.ofMillis(300);
-    private static final Duration TOGETHER = WARMING.plus(WINDOW).plus(SLACK);
+    /** The link is judged by its best second, so that a pause of the process or of the store does not count. */
+    private static final Duration BEST = Duration.ofSeconds(1);
 
-    /** From its first read. */
-    public static final Duration TIME =
-            TOGETHER.plus(SLACK).plus(WINDOW).plus(SLACK).plus(QUIET);
+    /** From the request. */
+    public static final Duration TIME = LEAD.plus(WINDOW.multipliedBy(2)).plus(SLACK.multipliedBy(3));
 
     private static final int LEAST_OBJECT_BYTES = 1 << 20;
     /** Less would show only a cache. */
@@ -66,35 +67,34 @@ public final class StoreProbe {
      * Empty if {@code folder} holds too little. It throws what a read has thrown.
      *
      * @param readers how many of this member's group measure now
+     * @param askedAt when all were asked to, as an uptime of {@code clock}
      */
     public static Optional<Found> measure(
-            ObjectStore store, String folder, int readers, boolean goesOnAlone, Clock clock) {
+            ObjectStore store, String folder, int readers, boolean goesOnAlone, Duration askedAt, Clock clock) {
         List<Listed> objects = store.list(folder, ObjectStore.KEYS_IN_A_LISTING).stream()
                 .filter(object -> object.size() >= LEAST_OBJECT_BYTES)
                 .toList();
         return objects.stream().mapToLong(Listed::size).sum() < LEAST_BYTES
                 ? Optional.empty()
-                : new StoreProbe(store, clock, objects).run(readers, goesOnAlone);
+                : new StoreProbe(store, clock, objects).run(readers, goesOnAlone, askedAt);
     }
 
-    private Optional<Found> run(int readers, boolean goesOnAlone) {
+    private Optional<Found> run(int readers, boolean goesOnAlone, Duration askedAt) {
         int count = Math.clamp(Budget.shareOfProcess(HEAP_FOR_EACH_BYTE_READ) / LARGEST_READ_BYTES, 1, MOST_STREAMS);
         ExecutorService pool = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().daemon().name("store-probe-", 0).factory());
         try {
-            MachineLoad before = MachineLoad.now();
-            clock.sleep(QUIET);
-            MachineLoad quiet = MachineLoad.now();
+            TrafficMeter traffic = new TrafficMeter(clock);
+            traffic.endQuiet();
             List<? extends Future<?>> streams =
                     Stream.generate(() -> pool.submit(this::read)).limit(count).toList();
-            clock.sleep(WARMING);
+            clock.sleep(Comparators.max(LEAST_WARMING, LEAD.minus(clock.since(askedAt))));
             Duration from = clock.uptime();
-            MachineLoad warm = MachineLoad.now();
+            traffic.restart();
             clock.sleep(WINDOW);
             Duration to = clock.uptime();
-            MachineLoad loaded = MachineLoad.now();
-            double load = Math.max(0, loaded.ofOthersSince(warm) - quiet.ofOthersSince(before));
-            boolean busy = loaded.ownTimeSince(warm).compareTo(WINDOW.dividedBy(2)) > 0;
+            double load = traffic.secondsSpent() * 1e9 / to.minus(from).toNanos();
+            boolean busy = traffic.ownTime().compareTo(WINDOW.dividedBy(2)) > 0;
             clock.sleep(goesOnAlone ? SLACK.multipliedBy(2).plus(WINDOW) : SLACK);
             Duration end = clock.uptime();
             stopped.set(true);
@@ -105,7 +105,7 @@ public final class StoreProbe {
                 }
             }
             long share = requests.bytesPerSecond(from, to);
-            long best = Math.max(share, requests.bytesPerSecond(end.minus(WINDOW), end));
+            long best = Math.max(share, requests.bestBytesPerSecond(from, end, BEST));
             return requests.isEmpty()
                     ? Optional.empty()
                     : Optional.of(new Found(new StoreRates(share, readers, best, load / share), busy));

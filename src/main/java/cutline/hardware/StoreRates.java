@@ -6,7 +6,7 @@ package cutline.hardware;
  * @param shareBytesPerSecond while the other members read it too
  * @param readers how many of its group did, itself included
  * @param bestBytesPerSecond at any time, so its link carries at least this
- * @param machineSecondsPerByte for how long a byte keeps the whole machine busy outside the agent, as in a tunnel or a proxy
+ * @param machineSecondsPerByte see {@link TrafficMeter}
  */
 public record StoreRates(
         long shareBytesPerSecond, int readers, long bestBytesPerSecond, double machineSecondsPerByte) {}

@@ -24,6 +24,15 @@ final class TimedRequests {
         return Math.max(1, Math.round(1e9 * bytes / Math.max(1, to.minus(from).toNanos())));
     }
 
+    /** Of the stretches of {@code length} between the two times. */
+    long bestBytesPerSecond(Duration from, Duration to, Duration length) {
+        long best = 1;
+        for (Duration end = to; end.minus(length).compareTo(from) >= 0; end = end.minus(length.dividedBy(4))) {
+            best = Math.max(best, bytesPerSecond(end.minus(length), end));
+        }
+        return best;
+    }
+
     boolean isEmpty() {
         return all.isEmpty();
     }

@@ -40,9 +40,9 @@ public record Measuring(Control control, Clock clock) {
     private static final Duration KEPT_FOR_A_COMMAND = Duration.ofDays(1);
     private static final Duration KEPT_UNASKED = Duration.ofDays(30);
     private static final Duration POLL = Duration.ofMillis(250);
-    /** Two members take turns at their disks, and all need time to hear, to list the store, to call their peers and to answer. */
+    /** Two members take turns at their disks, and all need time to hear, to list the store and to answer, and a peer may be late. */
     private static final Duration PATIENCE =
-            StoreProbe.TIME.plus(DiskProbe.TIME.multipliedBy(2)).plusSeconds(9);
+            StoreProbe.TIME.plus(DiskProbe.TIME.multipliedBy(2)).plusSeconds(8);
 
     private static final Logger LOG = LoggerFactory.getLogger(Measuring.class);
 

@@ -29,8 +29,8 @@ record SharingFindings(Machines machines, List<AgentInfo> agents) {
         return agents.stream()
                 .filter(agent -> agent.peerAddress().isPresent())
                 .map(AgentInfo::host)
-                .flatMap(host -> Stream.ofNullable(machines.measuredAt(host).peerBytesPerSecond())
-                        .map(rate -> Map.entry(host, rate)))
+                .flatMap(host -> Stream.ofNullable(machines.measuredAt(host).peers())
+                        .map(rates -> Map.entry(host, rates.bytesPerSecond())))
                 .min(Map.Entry.comparingByValue())
                 .map(slowest -> Finding.good("Building together: no member's port was found closed. The slowest"
                         + " receives " + Units.bytes(slowest.getValue()) + "/s from its peers (" + slowest.getKey()

@@ -2,8 +2,10 @@ package cutline.hardware;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import cutline.base.SystemClock;
+import cutline.control.ManualClock;
 import cutline.store.ForwardingStore;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +40,29 @@ class HardwareProbesTest {
     void aMachinesLoadLeavesOutThisProcess() {
         assertThat(new MachineLoad(1200, 550, 60).ofOthersSince(new MachineLoad(1000, 500, 10)))
                 .isEqualTo(0.5);
+    }
+
+    @Test
+    void aPauseDoesNotLowerALinksBestSecond() {
+        TimedRequests requests = new TimedRequests();
+        requests.add(Duration.ZERO, Duration.ofMillis(1500), 3000);
+        requests.add(Duration.ofMillis(1900), Duration.ofSeconds(2), 200);
+
+        assertThat(requests.bestBytesPerSecond(Duration.ZERO, Duration.ofSeconds(2), Duration.ofSeconds(1)))
+                .isEqualTo(2000);
+    }
+
+    @Test
+    void trafficCostsWhatTheMachineDoesBeyondItsQuietLoad() {
+        ManualClock time = new ManualClock();
+        AtomicReference<MachineLoad> counters = new AtomicReference<>(new MachineLoad(0, 0, 0));
+        TrafficMeter meter = new TrafficMeter(time, counters::get);
+        counters.set(new MachineLoad(50, 45, 0));
+        meter.endQuiet();
+        time.sleep(Duration.ofSeconds(2));
+        counters.set(new MachineLoad(450, 85, 20));
+
+        assertThat(meter.secondsSpent()).isCloseTo(1.5, within(1e-9));
     }
 
     @Test
@@ -70,7 +96,7 @@ class HardwareProbesTest {
             }
         };
 
-        StoreRates rates = StoreProbe.measure(slow, "group/", 3, false, clock)
+        StoreRates rates = StoreProbe.measure(slow, "group/", 3, false, clock.uptime(), clock)
                 .orElseThrow()
                 .rates();
 
@@ -82,7 +108,8 @@ class HardwareProbesTest {
     void aSmallStoreIsNotMeasured() {
         store.create("group/run", new byte[2 << 20]);
 
-        assertThat(StoreProbe.measure(store, "group/", 1, true, clock)).isEmpty();
+        assertThat(StoreProbe.measure(store, "group/", 1, true, clock.uptime(), clock))
+                .isEmpty();
     }
 
     @Test
@@ -95,7 +122,7 @@ class HardwareProbesTest {
             }
         };
 
-        assertThatThrownBy(() -> StoreProbe.measure(failing, "group/", 1, false, clock))
+        assertThatThrownBy(() -> StoreProbe.measure(failing, "group/", 1, false, clock.uptime(), clock))
                 .isInstanceOf(StoreUnavailable.class);
     }
 }

@@ -23,7 +23,7 @@ class LimitTest {
 
     @Test
     void aLinkThatIsAsSlowFromPeersAsFromTheStoreIsNamed() {
-        assertThat(Limit.ofRestore(Collections.nCopies(3, TUNNELLED.receiving(150_000_000L)), SHARD)
+        assertThat(Limit.ofRestore(Collections.nCopies(3, TUNNELLED.receiving(new PeerRates(150_000_000L, 0))), SHARD)
                         .bound())
                 .isEqualTo("a member's link of 165.0 MB/s");
     }
@@ -32,10 +32,32 @@ class LimitTest {
     void whereEachMembersWayToTheStoreIsSlowItsPeersCanBringTheRest() {
         Hardware member = new Hardware(16, 1.0, null, new StoreRates(50_000_000, 3, 50_000_000, 0));
 
-        assertThat(Limit.ofRestore(Collections.nCopies(3, member.receiving(1_000_000_000L)), SHARD))
+        assertThat(Limit.ofRestore(Collections.nCopies(3, member.receiving(new PeerRates(1_000_000_000L, 0))), SHARD))
                 .isEqualTo(new Limit(94, Resource.STORE, "a way to the store of 150.0 MB/s"));
-        assertThat(Limit.ofRestore(Collections.nCopies(3, member.receiving(100_000_000L)), SHARD))
+        assertThat(Limit.ofRestore(Collections.nCopies(3, member.receiving(new PeerRates(100_000_000L, 0))), SHARD))
                 .isEqualTo(new Limit(141, Resource.LINK, "a member's link of 100.0 MB/s"));
+    }
+
+    @Test
+    void whereTrafficCostsProcessorTimeTheLimitDoesNotTurnOnTheRateThatAProbeSaw() {
+        PeerRates tunnel = new PeerRates(165_000_000, 0.75 / 330e6);
+
+        for (long best : List.of(250_000_000L, 285_000_000L, 400_000_000L)) {
+            Hardware member = new Hardware(2, 1.0, null, new StoreRates(83_000_000, 3, best, 0.75 / 330e6), tunnel);
+            Limit limit = Limit.ofRestore(Collections.nCopies(3, member), SHARD);
+
+            assertThat(limit.seconds()).isBetween(70.0, 71.0);
+            assertThat(limit.bound()).isEqualTo("6 processor cores that the network's traffic also keeps busy");
+        }
+    }
+
+    @Test
+    void whereOnlyThePeersTrafficIsCostlyEachMemberMayBuildAlone() {
+        Hardware member = new Hardware(
+                2, 1.0, null, new StoreRates(1_000_000_000, 3, 1_000_000_000, 0), new PeerRates(50_000_000, 1e-8));
+
+        assertThat(Limit.ofRestore(Collections.nCopies(3, member), SHARD).seconds())
+                .isBetween(51.8, 52.0);
     }
 
     @Test

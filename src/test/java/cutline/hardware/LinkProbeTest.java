@@ -40,6 +40,7 @@ class LinkProbeTest {
     }
 
     private long call(String id) throws IOException {
-        return LinkProbe.bytesPerSecond(port.address(), id, LinkProbe.TIME, new SystemClock());
+        return LinkProbe.call(port.address(), id, LinkProbe.TIME, new SystemClock())
+                .bytesPerSecond();
     }
 }

@@ -10,6 +10,7 @@ import cutline.control.Machines;
 import cutline.control.Measurement;
 import cutline.control.Measurement.Unreached;
 import cutline.hardware.Hardware;
+import cutline.hardware.PeerRates;
 import cutline.monitor.Finding.Level;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class SharingFindingsTest {
     private static final Group GROUP = new Group("1", "rs1", "shard1", Group.Role.SHARD);
     private static final List<String> HOSTS = List.of("a", "b", "c");
-    private static final Hardware MACHINE = new Hardware(8, 1.0, null, null, 1_000_000_000L);
+    private static final Hardware MACHINE = new Hardware(8, 1.0, null, null, new PeerRates(1_000_000_000L, 0));
 
     @Test
     void openPortsAreGood() {

@@ -8,12 +8,12 @@ import cutline.hardware.Demand;
 import cutline.hardware.DiskRates;
 import cutline.hardware.Hardware;
 import cutline.hardware.Limit;
+import cutline.hardware.PeerRates;
 import cutline.hardware.StoreRates;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -131,9 +131,9 @@ public record FillRates(List<Hardware> members, int parts) {
         double cores = Math.min(member.cores(), MOST_USEFUL_CORES) * member.speed();
         StoreRates store = member.store();
         // It sends as much as it pulls.
-        double moving = store == null ? 0 : store.machineSecondsPerByte() * (fetched + 2 * pulled);
+        double moving = member.secondsOfTraffic(fetched, 2 * pulled);
         double building = coreSeconds * (UNDIVIDED_SHARE + (1 - UNDIVIDED_SHARE) / builders);
-        limits.add(Limit.ofProcessors(building + moving * cores, cores, member.cores()));
+        limits.add(Limit.ofProcessors(building, moving * cores, cores, member.cores()));
         Optional.ofNullable(member.disk())
                 .ifPresent(disk -> limits.add(
                         Limit.ofDisk(demand.fileBytes(), disk.bytesPerSecond()).times(costOfReadingBack(disk))));
@@ -149,7 +149,8 @@ public record FillRates(List<Hardware> members, int parts) {
     /** Peers that have not been timed are taken to be as far away as the store. */
     private Optional<Limit> ofLink(Hardware member, long fetched, long pulled) {
         long fromStore = member.store() == null ? 0 : linkBytesPerSecond();
-        long fromPeers = Objects.requireNonNullElse(member.peerBytesPerSecond(), fromStore);
+        PeerRates peers = member.peers();
+        long fromPeers = peers == null ? fromStore : peers.bytesPerSecond();
         // Peers that are far slower than the store are behind a link of their own.
         boolean isOneLink = GAIN_OF_READING_ALONE * fromPeers >= fromStore;
         return fromPeers == 0

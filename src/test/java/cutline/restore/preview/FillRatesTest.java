@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import cutline.hardware.Hardware;
 import cutline.hardware.Limit;
 import cutline.hardware.Limit.Resource;
+import cutline.hardware.PeerRates;
 import cutline.hardware.StoreRates;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,8 @@ class FillRatesTest {
 
     @Test
     void aStoreThatIsTheBoundServesAThird() {
-        Hardware member = new Hardware(32, 1.0, null, new StoreRates(30 * MB, 3, 90 * MB, 0), 3000 * MB);
+        Hardware member =
+                new Hardware(32, 1.0, null, new StoreRates(30 * MB, 3, 90 * MB, 0), new PeerRates(3000 * MB, 0));
 
         assertThat(filling(member, 3).resource()).isEqualTo(Resource.STORE);
         assertThat(filling(member, 1).seconds() / filling(member, 3).seconds()).isCloseTo(3, within(0.01));
@@ -24,7 +26,8 @@ class FillRatesTest {
 
     @Test
     void theLinkBetweenMembersCanBeTheBound() {
-        Hardware member = new Hardware(32, 1.0, null, new StoreRates(30 * MB, 3, 90 * MB, 0), 50 * MB);
+        Hardware member =
+                new Hardware(32, 1.0, null, new StoreRates(30 * MB, 3, 90 * MB, 0), new PeerRates(50 * MB, 0));
 
         assertThat(filling(member, 3).bound()).isEqualTo("a member's link of 50.0 MB/s");
         assertThat(filling(member, 3).seconds()).isLessThan(filling(member, 1).seconds());
@@ -32,9 +35,22 @@ class FillRatesTest {
 
     @Test
     void oneThatIsSlowerThanBuildingIsNotUsed() {
-        Hardware member = new Hardware(8, 1.0, null, null, 10 * MB);
+        Hardware member = new Hardware(8, 1.0, null, null, new PeerRates(10 * MB, 0));
 
         assertThat(filling(member, 3)).isEqualTo(filling(member, 1));
+    }
+
+    /** As in a restore that nobody has planned, where the store is not measured. */
+    @Test
+    void whatTrafficCostsBetweenPeersCountsForAllOfIt() {
+        Hardware free = new Hardware(2, 1.0, null, null, new PeerRates(165 * MB, 0));
+        Hardware tunnelled = free.receiving(new PeerRates(165 * MB, 2e-9));
+        double fetched = 390e9 / 3;
+        double pulled = 480e9 * 2 / 3;
+
+        assertThat(filling(tunnelled, 3).seconds()
+                        - filling(free.receiving(null), 3).seconds())
+                .isCloseTo(2e-9 * (fetched + 2 * pulled), within(1.0));
     }
 
     private static Limit filling(Hardware member, int parts) {
