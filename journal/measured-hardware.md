@@ -30,6 +30,22 @@ The probe also notes how busy the download keeps the rest of the machine. Throug
 
 The shard's time is that of the last member that a majority needs, and a member's is the largest of the three.
 
+## What traffic costs
+
+Once members built together, three shards on two-core machines were forecast at 110 s and took 180. The builds cost the 166 to 193 core-s that the model gave them, and a third of each machine went to a tunnel.
+The forecast had a term for that, but took it from the store's probe, which a restore with `--yes` leaves out. The limit had no such term, so it followed a rate that three probes gave as 129, 171 and 285 MB/s.
+
+| Option | Outcome |
+|---|---|
+| A constant for each byte | Rejected: it is near zero on an ordinary network card |
+| The host's counters during the restore | Rejected: they come too late for a forecast, and include `mongod` |
+| The counters during the probe of the peers, which now comes first | Chosen. It needs no store, and ends before the builds want the port |
+
+Members used to call their peers one after another, as each came from its disk. They now wait for each other's ports, so each sends while it receives, as in a build.
+The store's readers used to begin when each had opened the store, so one that should have read alone could meet a late peer. They now time the same moment on the database's clock, and a link is judged by its best second.
+
+With the 1.5 cores for 165 MB/s each way that those machines' counters showed, the limit computes to 63 s for 12.2 GB stored, whatever the store's probe sees above 195 MB/s.
+
 ## Learning beside measuring
 
 Each restore still [corrects the model](forecast.md), with two changes.
