@@ -29,6 +29,8 @@ final class Audit {
 
     private int pulled;
     private int repeated;
+    private int underWay;
+    private int agreed;
 
     private record Table(int collection, int number, List<ClusterTime> orderedFrom) {}
 
@@ -50,6 +52,25 @@ final class Audit {
         return Math.max(0, Math.ceilDiv(pulled + morePulled, STRETCHES_A_REPEAT * takers) - repeated);
     }
 
+    synchronized int pulled() {
+        return pulled;
+    }
+
+    synchronized int agreed() {
+        return agreed;
+    }
+
+    /** Whether no repeat is owed or under way. */
+    synchronized boolean isSettled() {
+        return underWay == 0 && owed(0) == 0;
+    }
+
+    /** For a member that cannot make its repeats, and whose peer has made its own. */
+    synchronized void waive() {
+        repeated += owed(0);
+        underWay = 0;
+    }
+
     synchronized BitSet repeatable() {
         BitSet stretches = new BitSet();
         unrepeated.keySet().forEach(stretches::set);
@@ -64,6 +85,7 @@ final class Audit {
     synchronized Destination.Delivery repeat(int stretch, Receiver receiver) {
         Map<Table, Sums> theirs = Objects.requireNonNull(unrepeated.remove(stretch));
         repeated++;
+        underWay++;
         return new Destination.Delivery() {
             @Override
             public Destination.Tables of(int collection) {
@@ -72,14 +94,21 @@ final class Audit {
 
             @Override
             public boolean end(StretchResult result) {
-                if (!Maps.difference(theirs, sumsOf(result, receiver))
+                boolean agrees = Maps.difference(theirs, sumsOf(result, receiver))
                         .entriesDiffering()
-                        .isEmpty()) {
+                        .isEmpty();
+                if (!agrees) {
                     onDisagreement.accept(stretch);
                 }
+                ended(agrees);
                 return false;
             }
         };
+    }
+
+    private synchronized void ended(boolean agrees) {
+        underWay--;
+        agreed += agrees ? 1 : 0;
     }
 
     /** A table that was given up has no sums, and how often a wildcard index is given an entry depends on the threads. */

@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import cutline.base.DurableFiles;
 import cutline.base.PrivateFiles;
 import cutline.base.Records;
 import java.io.File;
@@ -22,6 +23,9 @@ import java.util.zip.CRC32C;
 /** The folder of one build: its table and spill files, and the small records that say which of them count. */
 record BuildFolder(Path path) {
     static final String RESULT = "built.bson";
+
+    /** Tells every later process on this folder to build alone. */
+    static final String DOUBTED = "doubted";
 
     private static final String LOCK = "build.lock";
 
@@ -87,13 +91,21 @@ record BuildFolder(Path path) {
         try (Stream<Path> files = Files.list(path)) {
             for (Path file : files.toList()) {
                 String name = file.getFileName().toString();
-                if (!name.equals(LOCK) && !names.contains(name)) {
+                if (!name.equals(LOCK) && !name.equals(DOUBTED) && !names.contains(name)) {
                     Files.delete(file);
                 }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The process may be killed after any step. Its agent does so once the result is gone, and starts another. */
+    void discardDoubted() {
+        DurableFiles.write(file(DOUBTED), new byte[0]);
+        DurableFiles.delete(file(SavedBuild.FILE));
+        DurableFiles.delete(file(RESULT));
+        keepOnly(Set.of());
     }
 
     boolean has(String name) {

@@ -65,7 +65,7 @@ public final class BuildMain {
                 meter,
                 peers.isPresent() ? peers.get() : Peers.NONE);
         build.run();
-        tell(new Report(meter.progress(), End.DONE, ""));
+        tell(new Report(meter.progress(), End.DONE, build.describe()));
         build.awaitPeers();
         Runtime.getRuntime().halt(0);
     }

@@ -8,6 +8,7 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.filebuild.BuildMessages.Answer;
 import cutline.filebuild.BuildMessages.Cards;
+import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Question;
 import cutline.filebuild.BuildMessages.Report;
@@ -236,6 +237,9 @@ public final class BuildProcess implements AutoCloseable {
                     LOG.warn("the build said: {}", line);
                 } else if (latest.end() == null) {
                     latest = report.get();
+                    if (latest.end() == End.DONE) {
+                        LOG.info("its build has ended: it {}", latest.reason());
+                    }
                     if (latest.end() != null) {
                         ended.countDown();
                     }

@@ -111,7 +111,9 @@ public final class FileBuild {
     public BuiltFiles run() {
         Optional.ofNullable(request.plan()).ifPresent(sharing::startFor);
         try (FileChannel _ = folder.lock()) {
-            return runDiscardingOnTrouble();
+            BuiltFiles files = runDiscardingOnTrouble();
+            sharing.done();
+            return files;
         } catch (IOException e) {
             sharing.close();
             throw new UncheckedIOException(e);
@@ -121,9 +123,22 @@ public final class FileBuild {
         }
     }
 
-    /** After {@link #run}, goes on serving for as long as a peer has a use for it. The files may be taken away meanwhile. */
+    /**
+     * After {@link #run}, goes on serving for as long as a peer has a use for it. The files may be taken away meanwhile. If a peer
+     * comes to doubt a shared stretch, it deletes them, and the next build on this folder builds alone.
+     */
     public void awaitPeers() {
-        sharing.awaitPeers();
+        try {
+            sharing.awaitPeers();
+        } catch (Sharing.Doubt _) {
+            sharing.offers().withdrawAll();
+            folder.discardDoubted();
+        }
+    }
+
+    /** How the work was divided, for the log. */
+    String describe() {
+        return sharing.describe();
     }
 
     /** Ends what it does for peers, for a process that goes on. */
@@ -152,7 +167,7 @@ public final class FileBuild {
         try {
             return resume();
         } catch (Sharing.Doubt _) {
-            folder.keepOnly(Set.of());
+            folder.discardDoubted();
             return resume();
         }
     }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,24 +92,45 @@ final class Peer {
                 .map(its -> new Outlook.Source(its, link.perSecond(), pulling, (BitSet) refused.clone()));
     }
 
-    synchronized boolean isPulling(String build) {
-        return isInReach() && bulletinIn(build).filter(its -> !its.hasDoubt()).isPresent();
+    /** Whether it lacks so few of the {@code offered} stretches that it will ask for the next while that is still in memory. */
+    synchronized boolean keepsUpWith(BitSet offered, String build) {
+        return isInReach()
+                && bulletinIn(build)
+                        .filter(its -> !its.hasDoubt() && !its.declines())
+                        .filter(its -> BitSet.valueOf(its.needs()).stream()
+                                        .filter(offered::get)
+                                        .count()
+                                <= peers.members())
+                        .isPresent();
     }
 
     synchronized boolean hasDoubt(String build) {
         return bulletinIn(build).filter(Bulletin::hasDoubt).isPresent();
     }
 
-    /** Also true if it has yet to say. */
-    synchronized boolean mayWantAnyOf(BitSet stretches, String build) {
-        if (System.nanoTime() - heardAt > GONE_AFTER.toNanos() || stretches.isEmpty()) {
-            return false;
-        }
-        return bulletin == null
-                || bulletin.build().isEmpty()
-                || bulletinIn(build)
-                        .filter(its -> BitSet.valueOf(its.needs()).intersects(stretches))
-                        .isPresent();
+    /** Whether it holds all of these, and its repeats have agreed. */
+    synchronized boolean hasChecked(BitSet stretches, String build) {
+        return bulletinIn(build)
+                .filter(its -> its.hasChecked() && !its.hasDoubt())
+                .filter(its -> !BitSet.valueOf(its.needs()).intersects(stretches))
+                .isPresent();
+    }
+
+    boolean mayWantAnyOf(BitSet stretches, String build) {
+        return !stretches.isEmpty()
+                && maySay(build, its -> BitSet.valueOf(its.needs()).intersects(stretches));
+    }
+
+    boolean mayBeBuilding(String build) {
+        return maySay(build, its -> !its.isDone());
+    }
+
+    /** Also true if it has yet to speak. */
+    private synchronized boolean maySay(String build, Predicate<Bulletin> that) {
+        return System.nanoTime() - heardAt <= GONE_AFTER.toNanos()
+                && (bulletin == null
+                        || bulletin.build().isEmpty()
+                        || bulletinIn(build).filter(that).isPresent());
     }
 
     synchronized void delivered() {

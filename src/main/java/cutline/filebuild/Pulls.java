@@ -97,7 +97,9 @@ final class Pulls implements AutoCloseable {
 
     private Optional<Outlook.Source> sourceOf(Peer peer) {
         return peer.source(sharing.build(), Map.copyOf(pullingFrom(peer)))
-                .map(source -> sharing.trial().mayPull() ? source : source.withNoMore(sharing.weights().length));
+                .map(source -> sharing.trial().mayPull() && !source.bulletin().declines()
+                        ? source
+                        : source.withNoMore(sharing.weights().length));
     }
 
     private Map<Integer, Long> pullingFrom(Peer peer) {
@@ -107,32 +109,36 @@ final class Pulls implements AutoCloseable {
     private void feedTrial(StretchBuilder builder) {
         Clock clock = new SystemClock();
         Duration lookedAt = clock.uptime();
-        long before = weightDone();
+        long builtBefore = sharing.rate().total();
+        long pulledBefore = weightPulled();
         for (clock.sleep(LOOK_EVERY); !isClosed; clock.sleep(LOOK_EVERY)) {
             Duration passed = clock.since(lookedAt);
-            long done = weightDone();
+            long built = sharing.rate().total();
+            long pulled = weightPulled();
             List<Peer> inReach = pulling.keySet().stream()
-                    .filter(peer -> sourceOf(peer).isPresent())
+                    .filter(peer -> sourceOf(peer)
+                            .filter(source -> !source.bulletin().declines())
+                            .isPresent())
                     .toList();
             sharing.trial()
                     .add(new LinkTrial.Look(
                             (double) passed.toNanos() / 1e9,
-                            done - before,
+                            built - builtBefore,
+                            pulled - pulledBefore,
+                            builder.takeSecondsRun(),
                             builder.starvedShare(),
                             !inReach.isEmpty()
                                     && inReach.stream()
                                             .allMatch(peer -> peer.link().isBusy()),
                             inReach.stream().anyMatch(peer -> !pullingFrom(peer).isEmpty())));
             lookedAt = lookedAt.plus(passed);
-            before = done;
+            builtBefore = built;
+            pulledBefore = pulled;
         }
     }
 
-    private long weightDone() {
-        return sharing.rate().total()
-                + pulling.keySet().stream()
-                        .mapToLong(peer -> peer.link().total())
-                        .sum();
+    private long weightPulled() {
+        return pulling.keySet().stream().mapToLong(peer -> peer.link().total()).sum();
     }
 
     private void work(Peer peer) {

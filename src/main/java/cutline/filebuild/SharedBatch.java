@@ -19,6 +19,9 @@ final class SharedBatch implements Destination {
     private static final double LEAST_PATIENCE_SECONDS = 1;
     private static final int STRETCHES_OF_PATIENCE = 3;
 
+    /** A builder that has not finished a piece for this long is taken to be stuck on its store. */
+    private static final Duration STUCK_AFTER = Duration.ofSeconds(5);
+
     private final Sharing sharing;
     private final StretchBuilder builder;
     private final Receiver receiver;
@@ -129,13 +132,32 @@ final class SharedBatch implements Destination {
         hasBegunSeries = false;
         sharing.changes().signal();
         sharing.rate().begin();
-        try {
-            builder.build(series.stream().map(sharing::stretch).toList(), this);
+        try (BuilderThread thread =
+                new BuilderThread(builder, series.stream().map(sharing::stretch).toList(), this)) {
+            thread.start();
+            awaitUnlessNeedless(thread);
         } finally {
             sharing.rate().end();
             queued = new BitSet();
             open.clear();
             sharing.offers().withdrawOpen();
+        }
+    }
+
+    private void awaitUnlessNeedless(BuilderThread thread) {
+        long advancedAt = System.nanoTime();
+        long done = sharing.rate().total();
+        while (!thread.endsWithin(LOOK_EVERY)) {
+            if (sharing.rate().total() != done) {
+                done = sharing.rate().total();
+                advancedAt = System.nanoTime();
+            } else if (System.nanoTime() - advancedAt > STUCK_AFTER.toNanos()) {
+                pulls.requireNoFault();
+                if (missing().isEmpty() && (sharing.audit().isSettled() || sharing.hasPeerChecked(all))) {
+                    sharing.audit().waive();
+                    return;
+                }
+            }
         }
     }
 
@@ -191,7 +213,11 @@ final class SharedBatch implements Destination {
         public boolean end(StretchResult result) {
             credit(Long.MAX_VALUE);
             open.remove(stretch);
-            return delivery.end(result);
+            boolean counts = delivery.end(result);
+            if (counts) {
+                sharing.built();
+            }
+            return counts;
         }
 
         private void credit(long mostWeight) {

@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ final class Sharing implements BuildSchedule {
     private volatile boolean isClosed;
     private volatile boolean isStarted;
     private volatile boolean isDone;
+    private final AtomicInteger built = new AtomicInteger();
 
     /** The files hold stretches of other members, and may not be trusted. */
     static final class Doubt extends RuntimeException {}
@@ -105,6 +107,9 @@ final class Sharing implements BuildSchedule {
         BitSet numbers = new BitSet();
         unfinished.forEach(stretch -> numbers.set(stretch.number()));
         mayHoldPulled = hasProgress && !sources().isEmpty();
+        if (isStarted && folder.has(BuildFolder.DOUBTED)) {
+            doubt("an earlier process doubted a shared stretch");
+        }
         batch = null;
         planned = new Planned(
                 build,
@@ -142,6 +147,21 @@ final class Sharing implements BuildSchedule {
         audit.pulled(stretch, result, into);
     }
 
+    /** One that this member has built counts. */
+    void built() {
+        built.incrementAndGet();
+    }
+
+    boolean hasPeerChecked(BitSet stretches) {
+        return sources().stream().anyMatch(peer -> peer.hasChecked(stretches, planned.build));
+    }
+
+    /** For the agent's log. */
+    String describe() {
+        return "built " + built + " and took " + audit.pulled() + " of " + planned.stretches.size()
+                + " stretches, and repeated " + audit.agreed() + trial.describe();
+    }
+
     /** A duplicate key could be one member's wrong bit, so it is believed only from files that were built alone. */
     <T> T confirming(Supplier<T> finish) {
         try {
@@ -170,11 +190,28 @@ final class Sharing implements BuildSchedule {
         }
     }
 
-    /** Returns once no peer has a use for what this member offers. */
-    void awaitPeers() {
+    /** The files are finished. */
+    void done() {
         isDone = true;
-        while (isWanted(offers.whole())) {
-            news.awaitAfter(news.count(), TELL_EVERY);
+        changes.signal();
+    }
+
+    /**
+     * Returns once no peer has a use for what this member offers, and none can still find a reason to doubt its files.
+     *
+     * @throws Doubt if one has
+     */
+    void awaitPeers() {
+        for (boolean waits = true; waits; ) {
+            long seen = news.count();
+            waits = isWanted(offers.whole())
+                    || (mayHoldPulled && sources().stream().anyMatch(peer -> peer.mayBeBuilding(planned.build)));
+            if (mayHoldPulled) {
+                requireNoDoubt();
+            }
+            if (waits) {
+                news.awaitAfter(seen, TELL_EVERY);
+            }
         }
         offers.spareOnlyIf(_ -> false);
     }
@@ -187,10 +224,12 @@ final class Sharing implements BuildSchedule {
 
     RecentBatches newRecentBatches() {
         return new RecentBatches(
-                Math.min(MOST_RECENT_BYTES, means.budget().memoryBytes() / SHARES_FOR_RECENT_BATCHES),
-                () -> (int) others.stream()
-                        .filter(peer -> peer.isPulling(planned.build))
-                        .count());
+                Math.min(MOST_RECENT_BYTES, means.budget().memoryBytes() / SHARES_FOR_RECENT_BATCHES), () -> {
+                    BitSet offered = offers.whole();
+                    return (int) others.stream()
+                            .filter(peer -> peer.keepsUpWith(offered, planned.build))
+                            .count();
+                });
     }
 
     BitSet homeIn(BitSet stretches) {
@@ -304,6 +343,9 @@ final class Sharing implements BuildSchedule {
                 own.openWeight(),
                 current == null ? 0 : current.owedWeight(),
                 own.rate(),
+                !trial.mayServe() && current != null && !current.missing().isEmpty(),
+                audit.agreed() > 0 && audit.isSettled(),
+                isDone,
                 hasDoubt);
     }
 }

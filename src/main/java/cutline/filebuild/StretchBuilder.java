@@ -12,13 +12,14 @@ import cutline.past.DocumentPieces;
 import cutline.run.Cutting;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +35,9 @@ final class StretchBuilder {
     private final ClusterAt cluster;
     private final Map<Integer, CollectionLayout> collections;
     private final int threads;
-    private final Set<Thread> workers = ConcurrentHashMap.newKeySet();
+
+    /** Each with the processor time that it had used when it was last asked. */
+    private final Map<Thread, Long> workers = new ConcurrentHashMap<>();
 
     /** @param collections by their places in the request */
     StretchBuilder(BuildContext context, ClusterAt cluster, Map<Integer, CollectionLayout> collections, int threads) {
@@ -50,11 +53,25 @@ final class StretchBuilder {
 
     /** The share of its threads that wait just now, and not for the disk. That is nearly always for the store. */
     double starvedShare() {
-        long waiting = workers.stream()
+        long waiting = workers.keySet().stream()
                 .map(Thread::getState)
                 .filter(state -> state == Thread.State.WAITING || state == Thread.State.BLOCKED)
                 .count();
         return context.disk().isBehind() ? 0 : (double) waiting / threads;
+    }
+
+    /** How long its threads have run since the last call, in the mean. */
+    double takeSecondsRun() {
+        ThreadMXBean counters = ManagementFactory.getThreadMXBean();
+        long nanos = 0;
+        for (Map.Entry<Thread, Long> worker : workers.entrySet()) {
+            long before = worker.getValue();
+            long now =
+                    Math.max(before, counters.getThreadCpuTime(worker.getKey().threadId()));
+            workers.replace(worker.getKey(), now);
+            nanos += now - before;
+        }
+        return (double) nanos / 1e9 / threads;
     }
 
     /** Builds them in that order, and stops at the first that is not wanted. */
@@ -100,7 +117,7 @@ final class StretchBuilder {
     }
 
     private void work(Series tasks) {
-        workers.add(Thread.currentThread());
+        workers.put(Thread.currentThread(), 0L);
         DocumentFeed.Writers writers = new DocumentFeed.Writers();
         for (Task task = tasks.take(); task != null; task = tasks.take()) {
             Task taken = task;

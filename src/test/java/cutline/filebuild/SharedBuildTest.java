@@ -9,9 +9,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.archive.Archive;
+import cutline.archive.Fill;
+import cutline.archive.Group;
 import cutline.base.Budget;
 import cutline.base.Parallel;
 import cutline.base.SystemClock;
+import cutline.compaction.SecondFold;
+import cutline.control.BuildCheck;
+import cutline.control.BuildChecks;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
 import cutline.filebuild.FileBuild.Means;
 import cutline.filebuild.peers.Peers;
 import cutline.filebuild.share.Changes;
@@ -25,8 +35,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -150,6 +164,38 @@ class SharedBuildTest {
     }
 
     @Test
+    void aMemberWhoseStoreHangsEndsWithWhatItsPeersHaveBuiltAndChecked() {
+        BuildRequest request = storedParcels(store, SharedBuildTest::addNoise);
+        String alone = buildAlone(request);
+
+        List<BuiltFiles> built = Parallel.map(
+                MEMBERS,
+                List.of(0, 1, 2),
+                member -> build(
+                        request,
+                        member,
+                        store,
+                        () -> member == 1 ? group.hasQueued(0) : member == 2 && group.offeredBy(2) > 0));
+
+        assertThat(built).map(BuiltFiles::digest).containsOnly(alone);
+        FileContents.checked(folderOf(0), built.getFirst().collections().getFirst());
+    }
+
+    @Test
+    void aMemberWhoseStoreHangsWaitsForItIfNobodyHasMadeARepeat() {
+        BuildRequest request = storedParcels(store, SharedBuildTest::addNoise);
+        String alone = build(request, 0, store, () -> true).digest();
+        AtomicBoolean isBack = new AtomicBoolean();
+
+        CompletableFuture<BuiltFiles> built = CompletableFuture.supplyAsync(
+                () -> build(request, 1, store, isBack::get), Thread.ofPlatform().daemon()::start);
+
+        assertThatThrownBy(() -> built.get(7, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        isBack.set(true);
+        assertThat(built.join().digest()).isEqualTo(alone);
+    }
+
+    @Test
     void aMemberThatWasKilledGoesOnFromItsFilesAndThoseOfPeersThatHaveFinished() {
         BuildRequest request = storedParcels(store, _ -> {});
         String alone = buildAlone(request);
@@ -220,6 +266,55 @@ class SharedBuildTest {
         requireParcels(2, third, alone);
     }
 
+    /** Member 1 errs as member 0 does, so its own repeat agrees. */
+    @Test
+    void aMemberThatHasFinishedDiscardsItsFilesWhenAPeersRepeatDisagrees() {
+        BuildRequest request = storedParcels(store, _ -> {});
+        String alone = buildAlone(request);
+        MemoryStore wrong = new MemoryStore();
+        storedParcels(wrong, all -> all.forEach(each -> each.put("note", new BsonString("y".repeat(200)))));
+        build(request, 0, wrong, () -> true);
+        assertThat(build(request, 1, wrong, () -> group.offeredBy(1) > 0).digest())
+                .isNotEqualTo(alone);
+        FileBuild finished = builds.getLast();
+        Thread serving = Thread.ofPlatform().daemon().start(finished::awaitPeers);
+
+        build(
+                request,
+                2,
+                store,
+                () -> group.offeredBy(2) > 0 || group.doubters().contains(2));
+        Uninterruptibles.joinUninterruptibly(serving);
+
+        assertThat(BuiltFiles.existIn(folderOf(1))).isFalse();
+        finished.close();
+        builds.getLast().close();
+        requireParcels(1, build(request, 1, store, () -> true), alone);
+    }
+
+    /** One bit of member 0's last document flips. Its peers repeat other stretches, and take that one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFlipThatTheRepeatsMissIsFoundByTheSecondFold(boolean flips) {
+        BuildRequest request = storedParcels(store, _ -> {});
+        String alone = buildAlone(request);
+        MemoryStore wrong = new MemoryStore();
+        storedParcels(wrong, all -> all.getLast().put("note", new BsonString("x".repeat(199) + (flips ? "y" : "x"))));
+        int stretches = requireNonNull(request.plan()).stretches().size();
+
+        List<BuiltFiles> built = new ArrayList<>(List.of(build(request, 0, wrong, () -> true)));
+        for (int member : List.of(1, 2)) {
+            built.add(build(request, member, store, () -> group.offeredBy(member) == stretches));
+        }
+
+        assertThat(group.doubters()).isEmpty();
+        assertThat(built.stream().map(BuiltFiles::digest).distinct())
+                .singleElement()
+                .matches(digest -> digest.equals(alone) != flips);
+        assertThat(differingInSecondFold(built.getLast().collections().getFirst()))
+                .isEqualTo(flips ? List.of("shop.parcels") : List.of());
+    }
+
     /** In member 0 the first and the last document swap their codes, and its first stretch reaches nobody. */
     @Test
     void aDuplicateKeyThatOneMembersMistakeMadeFailsNobody() {
@@ -271,6 +366,35 @@ class SharedBuildTest {
         assertThat(group.stretchBytesTo(1)).isZero();
     }
 
+    private List<String> differingInSecondFold(BuiltCollection built) {
+        ManualClock clock = new ManualClock();
+        Control control = new Control(new MemoryTable(clock), new Silence());
+        BuildChecks checks = new BuildChecks(control);
+        Group shard = StoredImages.groupOf(LEFT.getFirst());
+        Fill fill = new Fill(
+                null,
+                Fill.ADVICE,
+                "one",
+                new UUID(1, 1),
+                Parcels.ADDRESS,
+                StoredImages.TIME,
+                StoredImages.uuidOf(built.name()),
+                List.of(shard),
+                null,
+                null);
+        checks.begin(
+                new BuildCheck("one", shard, StoredImages.TIME, StoredImages.TIME.next()),
+                List.of(new BuildChecks.Built(built.name(), fill, built.sum().orElseThrow())));
+        SecondFold fold = new SecondFold(control, shard, _ -> new Archive(store), clock, Runnable::run);
+        clock.sleep(Duration.ofMinutes(2));
+        fold.look();
+        fold.look();
+        assertThat(checks.openOf(shard)).isEmpty();
+        return checks.needingOperator().stream()
+                .flatMap(check -> check.differing().stream())
+                .toList();
+    }
+
     private void inflict(Fault fault, MemoryPeers.Write write, Random random) throws IOException {
         boolean isStretch = !write.stretches().isEmpty();
         switch (fault) {
@@ -304,6 +428,12 @@ class SharedBuildTest {
         BuildRequest request =
                 new BuildRequest(Parcels.ADDRESS, StoredImages.TIME, null, List.of(request("parcels", LEFT, INDEXES)));
         return request.following(Parcels.plan(into, request, PIECE_BYTES));
+    }
+
+    /** Runs that pack very small are read whole with the catalog, and their stretches then need no store. */
+    private static void addNoise(List<BsonDocument> all) {
+        List<BsonDocument> noise = StoredImages.noise(all.size());
+        IntStream.range(0, all.size()).forEach(place -> all.get(place).put("note", noise.get(place)));
     }
 
     private BuildRequest planned(BuildRequest request) {

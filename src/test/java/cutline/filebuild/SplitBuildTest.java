@@ -38,8 +38,10 @@ import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -166,10 +168,12 @@ class SplitBuildTest {
         List<RecordedStretch> results = new CopyOnWriteArrayList<>();
         record(request, means(2, PIECE_BYTES), missing -> missing.subList(2, 3), results);
         List<Integer> built = new CopyOnWriteArrayList<>();
+        AtomicInteger stretches = new AtomicInteger();
 
         Path folder = newFolder();
         BuiltFiles files = build(request, folder, means(2, PIECE_BYTES), (_, builder, receiver) -> {
-            builder.build(missing(receiver), new Destination() {
+            stretches.set(receiver.stretches().size());
+            Destination noting = new Destination() {
                 @Override
                 public boolean wants(PlannedStretch stretch) {
                     return receiver.wants(stretch);
@@ -181,11 +185,18 @@ class SplitBuildTest {
                     deliverWhole(results.getFirst(), receiver);
                     return receiver.begin(stretch);
                 }
-            });
-            builder.build(missing(receiver), receiver);
+            };
+            builder.build(missing(receiver), noting);
+            assertThat(built).containsExactly(0, 1);
+            builder.build(missing(receiver), noting);
         });
 
-        assertThat(built).containsExactly(0, 1);
+        assertThat(built)
+                .containsExactlyElementsOf(IntStream.range(0, stretches.get())
+                        .filter(number -> number != 2)
+                        .boxed()
+                        .toList())
+                .contains(3);
         assertThat(FileContents.checked(folder, files.collections().getFirst()).documents())
                 .isEqualTo(fingerprint(all, false));
     }

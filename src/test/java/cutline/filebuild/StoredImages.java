@@ -152,8 +152,16 @@ public final class StoredImages {
         return this;
     }
 
+    static Group groupOf(String shard) {
+        return new Group(shard, shard, shard, shard.equals(CONFIG) ? Group.Role.CONFIG : Group.Role.SHARD);
+    }
+
+    static UUID uuidOf(String namespace) {
+        return UUID.nameUUIDFromBytes(namespace.getBytes(StandardCharsets.UTF_8));
+    }
+
     private Base write(Archive archive, String shard, List<Version> held) {
-        Group group = new Group(shard, shard, shard, shard.equals(CONFIG) ? Group.Role.CONFIG : Group.Role.SHARD);
+        Group group = groupOf(shard);
         archive.ledger().register(group);
         List<RunRef> runs = new ArrayList<>();
         RunWriter.cut(held.stream().sorted().iterator(), 1 << 20).forEachRemaining(run -> {
@@ -174,7 +182,7 @@ public final class StoredImages {
     }
 
     private UUID add(String shard, String db, String name, List<BsonDocument> documents) {
-        UUID uuid = UUID.nameUUIDFromBytes((db + "." + name).getBytes(StandardCharsets.UTF_8));
+        UUID uuid = uuidOf(db + "." + name);
         CatalogEntry entry = new CatalogEntry(db, name, uuid, new BsonDocument(), List.of(ID));
         List<Version> held = versions.computeIfAbsent(shard, _ -> new ArrayList<>());
         held.add(new Version(entry.key(), TIME, 0, Version.Kind.IMAGE, entry.toBytes()));

@@ -13,6 +13,9 @@ import java.util.BitSet;
  * @param openWeight what is left to do of the open ones
  * @param owedWeight of the repeats that it must still make, which nobody can take from it
  * @param rate the weight that it builds in a second
+ * @param declines whether it would rather not be asked for any stretch; see {@link LinkTrial}
+ * @param hasChecked whether it has made a repeat that agreed, and has no other to make
+ * @param isDone whether its files are finished, so that it can find no more reason for doubt
  * @param hasDoubt whether it has reason to doubt a shared stretch, so that every member must build alone
  */
 public record Bulletin(
@@ -24,4 +27,7 @@ public record Bulletin(
         long openWeight,
         long owedWeight,
         double rate,
+        boolean declines,
+        boolean hasChecked,
+        boolean isDone,
         boolean hasDoubt) {}

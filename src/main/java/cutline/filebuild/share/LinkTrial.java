@@ -1,18 +1,30 @@
 package cutline.filebuild.share;
 
 /**
- * Decides whether to pull at all. Pages are about a third larger than what the store holds, so where a member's own link is the
- * bound, pulling takes more from its builder than it brings. A store that is the bound starves the builder too, and only a trial
- * tells the two apart: the member stops pulling, and goes on so for as long as it is faster than it was. Thread-safe.
+ * Decides whether to pull at all. Pulling takes from the builder: its share of a full link, or of the processors and the disk. A
+ * store that is the bound, or a busy machine, slows the builder too, and only a trial tells them apart. So a member whose pulls lag,
+ * and which gets less done than its builder could, stops pulling. It goes on so for as long as that is clearly faster. See
+ * journal/build-once.md. Thread-safe.
+ *
+ * <p>It compares <i>yields</i>: all that was built and pulled, as a share of what the builder would make if its threads ran all the
+ * time. Rates would favour the trial, as that comes later and a JVM gets faster.
  */
 public final class LinkTrial {
     private static final double LEAST_WINDOW_SECONDS = 2;
+
     /** A builder's progress comes in pieces of an eighth of this. */
     private static final long LEAST_WINDOW_WEIGHT = 256 << 20;
 
     private static final double STARVED_SHARE = 0.4;
+
     /** A builder that waits less than this leaves room on the link. */
     private static final double FED_SHARE = 0.15;
+
+    /** No builder has more, as fetching, writing and collecting garbage need the same processors. */
+    private static final double BEST_YIELD_ALONE = 0.9;
+
+    /** Sharing spares the store, which other groups need, so a tie goes to it. */
+    private static final double CLEARLY = 1.05;
 
     private static final double BUSY_SHARE = 0.7;
     private static final int WINDOWS_BETWEEN_TRIALS = 30;
@@ -26,73 +38,128 @@ public final class LinkTrial {
 
     /**
      * @param seconds since the last look
-     * @param weight built and pulled in that time
+     * @param built the weight that was built in that time
+     * @param secondsRun for how long the builder's threads have had a processor, in the mean
      * @param starved the share of the builder's threads that wait for the store
      * @param areLinksBusy whether something is on its way from each peer in reach
      * @param isAnyOpen whether any pull has yet to end
      */
-    public record Look(double seconds, long weight, double starved, boolean areLinksBusy, boolean isAnyOpen) {}
+    public record Look(
+            double seconds,
+            long built,
+            long pulled,
+            double secondsRun,
+            double starved,
+            boolean areLinksBusy,
+            boolean isAnyOpen) {}
+
+    private record Window(
+            double seconds, long built, long pulled, double secondsRun, double starvedSeconds, double busySeconds) {
+        static final Window EMPTY = new Window(0, 0, 0, 0, 0, 0);
+
+        Window plus(Look look) {
+            return new Window(
+                    seconds + look.seconds,
+                    built + look.built,
+                    pulled + look.pulled,
+                    secondsRun + look.secondsRun,
+                    starvedSeconds + look.starved * look.seconds,
+                    busySeconds + (look.areLinksBusy ? look.seconds : 0));
+        }
+
+        long weight() {
+            return built + pulled;
+        }
+
+        /** A builder that has made nothing gives no reason to rely on it. */
+        double yieldShare() {
+            return built == 0 ? Double.POSITIVE_INFINITY : secondsRun / seconds * (double) weight() / (double) built;
+        }
+    }
 
     private volatile State state = State.PULLING;
-    private double seconds;
-    private long weight;
-    private double starvedSeconds;
-    private double busySeconds;
-    private double rateWithPulls;
+
+    /** Whether the builder lacked bytes when the trial began. If it lacked anything else, serving peers takes from it too. */
+    private volatile boolean wasStarved;
+
+    private Window window = Window.EMPTY;
+    private Window withPulls = Window.EMPTY;
     private double secondsAlone;
-    private long weightAlone;
+    private double secondsRunAlone;
+    private int windowsAlone;
     private int windowsToWait;
+    private int trials;
+    private int lostTrials;
+    private double secondsWithoutPulls;
 
     public boolean mayPull() {
         return state == State.PULLING;
     }
 
+    public boolean mayServe() {
+        return mayPull() || wasStarved;
+    }
+
+    /** The end of a sentence, or nothing. */
+    public synchronized String describe() {
+        return trials == 0
+                ? ""
+                : "; in " + trials + " trials it began no pull for " + Math.round(secondsWithoutPulls) + " s";
+    }
+
     public synchronized void add(Look look) {
+        secondsWithoutPulls += mayPull() ? 0 : look.seconds;
         if (state == State.DRAINING) {
             state = look.isAnyOpen ? State.DRAINING : State.ALONE;
             return;
         }
-        seconds += look.seconds;
-        weight += look.weight;
-        starvedSeconds += look.starved * look.seconds;
-        busySeconds += look.areLinksBusy ? look.seconds : 0;
+        window = window.plus(look);
         if (state == State.ALONE && isStuck()) {
-            resume();
-        } else if (seconds >= LEAST_WINDOW_SECONDS && weight >= LEAST_WINDOW_WEIGHT) {
-            endWindow();
-        } else {
+            resumeAfterLoss();
+        } else if (window.seconds < LEAST_WINDOW_SECONDS || window.weight() < LEAST_WINDOW_WEIGHT) {
             return;
+        } else if (state == State.ALONE) {
+            judgeTrial();
+        } else if (windowsToWait > 0) {
+            windowsToWait--;
+        } else if (window.busySeconds > BUSY_SHARE * window.seconds
+                && CLEARLY * window.yieldShare() < BEST_YIELD_ALONE) {
+            beginTrial();
         }
-        seconds = 0;
-        weight = 0;
-        starvedSeconds = 0;
-        busySeconds = 0;
+        window = Window.EMPTY;
     }
 
     private boolean isStuck() {
-        return seconds > 2 * Math.max(LEAST_WINDOW_SECONDS, LEAST_WINDOW_WEIGHT / rateWithPulls);
+        double rateWithPulls = (double) withPulls.weight() / withPulls.seconds;
+        return window.seconds > 2 * Math.max(LEAST_WINDOW_SECONDS, LEAST_WINDOW_WEIGHT / rateWithPulls);
     }
 
-    private void endWindow() {
-        if (state == State.ALONE) {
-            // Older windows count for less, so that it notices a store that has become slow.
-            secondsAlone = secondsAlone * 3 / 4 + seconds;
-            weightAlone = weightAlone * 3 / 4 + weight;
-            if ((double) weightAlone / secondsAlone < rateWithPulls || starvedSeconds < FED_SHARE * seconds) {
-                resume();
-            }
-        } else if (windowsToWait > 0) {
-            windowsToWait--;
-        } else if (starvedSeconds > STARVED_SHARE * seconds && busySeconds > BUSY_SHARE * seconds) {
-            rateWithPulls = (double) weight / seconds;
-            secondsAlone = 0;
-            weightAlone = 0;
-            state = State.DRAINING;
+    private void beginTrial() {
+        withPulls = window;
+        wasStarved = window.starvedSeconds > STARVED_SHARE * window.seconds;
+        secondsAlone = 0;
+        secondsRunAlone = 0;
+        windowsAlone = 0;
+        trials++;
+        state = State.DRAINING;
+    }
+
+    private void judgeTrial() {
+        // Older windows count for less, so that it notices a store that has become slow.
+        secondsAlone = secondsAlone * 3 / 4 + window.seconds;
+        secondsRunAlone = secondsRunAlone * 3 / 4 + window.secondsRun;
+        if (secondsRunAlone / secondsAlone < CLEARLY * withPulls.yieldShare()
+                || (wasStarved && window.starvedSeconds < FED_SHARE * window.seconds)) {
+            resumeAfterLoss();
+        } else if (!wasStarved && ++windowsAlone >= WINDOWS_BETWEEN_TRIALS) {
+            // Only pulling shows whether it still costs as much. Its first window is not typical.
+            state = State.PULLING;
+            windowsToWait = 1;
         }
     }
 
-    private void resume() {
+    private void resumeAfterLoss() {
         state = State.PULLING;
-        windowsToWait = WINDOWS_BETWEEN_TRIALS;
+        windowsToWait = WINDOWS_BETWEEN_TRIALS * ++lostTrials;
     }
 }

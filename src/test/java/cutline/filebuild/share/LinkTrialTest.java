@@ -35,14 +35,67 @@ class LinkTrialTest {
         assertThat(secondsPulling(100, 300, 370, 0.8, false)).isEqualTo(100);
     }
 
-    /** The rates are in MB a second. */
+    @Test
+    void aMemberWhoseProcessorsPayMoreForPullsThanTheyBringNeitherPullsNorServes() {
+        assertThat(secondsPulling(300, new Pace(300, 250, 0.3), new Pace(800, 0, 0.8), 0, true))
+                .isLessThan(25);
+        assertThat(trial.mayServe()).isFalse();
+    }
+
+    @Test
+    void itPullsAgainOnceThatHasBecomeCheap() {
+        secondsPulling(10, new Pace(300, 250, 0.3), new Pace(800, 0, 0.8), 0, true);
+        assertThat(secondsPulling(200, new Pace(700, 900, 0.7), new Pace(800, 0, 0.8), 0, true))
+                .isGreaterThan(140);
+    }
+
+    @Test
+    void aStarvedMemberGoesOnServingDuringItsTrial() {
+        secondsPulling(10, 300, 370, 0.8, true);
+        assertThat(trial.mayPull()).isFalse();
+        assertThat(trial.mayServe()).isTrue();
+    }
+
+    @Test
+    void pullsThatCostMuchAndBringMoreGetNoTrial() {
+        assertThat(secondsPulling(100, new Pace(100, 190, 0.4), new Pace(170, 0, 0.7), 0, true))
+                .isEqualTo(100);
+    }
+
+    @Test
+    void aTieGoesToSharingEvenIfTheJvmHasBecomeFasterMeanwhile() {
+        assertThat(secondsPulling(300, new Pace(100, 100, 0.35), new Pace(600, 0, 0.72), 0, true))
+                .isGreaterThan(290);
+    }
+
+    /** In MB a second, and the share of the time that the builder's threads run. */
+    private record Pace(long built, long pulled, double running) {}
+
+    /** A third is built and the rest pulled. A builder that is never starved makes 1,000 MB a second. */
     private double secondsPulling(int seconds, long withPulls, long alone, double starved, boolean areLinksBusy) {
+        long built = withPulls / 3;
+        return secondsPulling(
+                seconds,
+                new Pace(built, withPulls - built, starved > 0.5 ? (double) built / 1000 : 1 - starved),
+                new Pace(alone, 0, starved > 0.5 ? (double) alone / 1000 : 1 - starved),
+                starved,
+                areLinksBusy);
+    }
+
+    private double secondsPulling(int seconds, Pace withPulls, Pace alone, double starved, boolean areLinksBusy) {
         double pulling = 0;
         for (int look = 0; look < 4 * seconds; look++) {
             boolean pulls = trial.mayPull();
+            Pace pace = pulls ? withPulls : alone;
             pulling += pulls ? 0.25 : 0;
-            trial.add(
-                    new LinkTrial.Look(0.25, (pulls ? withPulls : alone) << 18, starved, pulls && areLinksBusy, pulls));
+            trial.add(new LinkTrial.Look(
+                    0.25,
+                    pace.built << 18,
+                    pace.pulled << 18,
+                    pace.running / 4,
+                    starved,
+                    pulls && areLinksBusy,
+                    pulls));
         }
         return pulling;
     }

@@ -120,7 +120,19 @@ class OutlookTest {
     private static Outlook.Source peer(BitSet offered, BitSet queued, double builds, double link) {
         byte[] none = NONE.toByteArray();
         return new Outlook.Source(
-                new Bulletin("", none, offered.toByteArray(), none, queued.toByteArray(), 0, 0, builds * WEIGHT, false),
+                new Bulletin(
+                        "",
+                        none,
+                        offered.toByteArray(),
+                        none,
+                        queued.toByteArray(),
+                        0,
+                        0,
+                        builds * WEIGHT,
+                        false,
+                        false,
+                        false,
+                        false),
                 link * WEIGHT,
                 Map.of(),
                 NONE);
