@@ -30,6 +30,7 @@ import cutline.mongo.Shard;
 import cutline.owner.Decisions;
 import cutline.owner.DoneBackups;
 import cutline.owner.MongoLeadingGroup;
+import cutline.owner.SigningKeys;
 import cutline.owner.StoreIds;
 import cutline.owner.StoredRetention;
 import cutline.owner.StoredSettings;
@@ -169,6 +170,10 @@ final class PeriodicTasks implements AutoCloseable {
                     SOMETIMES.multipliedBy(20),
                     "note the settings in the store",
                     () -> asLogHolder(archive -> new StoredSettings(archive).note(context.control())));
+            every(
+                    SOMETIMES.multipliedBy(4),
+                    "note the signing keys in the store",
+                    () -> asLogHolder(archive -> new SigningKeys(archive).note(context.cluster())));
             every(SOMETIMES.multipliedBy(4), "note the store's id", this::noteStoreId);
             beforeLogExpires(
                     Duration.ofDays(1),

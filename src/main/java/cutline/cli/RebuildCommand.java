@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import cutline.archive.Archive;
+import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
@@ -11,6 +12,7 @@ import cutline.store.FreshView;
 import cutline.store.ObjectStore;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,16 +22,19 @@ import picocli.CommandLine.Option;
         description = {
             "Bring back one shard that has lost all its disks, as of the end of its log. No other shard is changed.",
             "First start empty members at the old addresses, with their usual options, and initiate nothing."
-                    + " Their agents need --cluster, and --supervised or --start-command."
+                    + " Their agents need --cluster, and --supervised or --start-command.",
+            "With --config, make the data folder of a lost config group from the store and the shards, which keep every write."
         },
         footer = {
             "%nExamples:",
             "  cutline rebuild --shard shard7 --free-only   # at once, with no new machine",
             "  cutline rebuild --shard shard7 --dry-run",
-            "  cutline rebuild --shard shard7 --yes"
+            "  cutline rebuild --shard shard7 --yes",
+            "  cutline rebuild --config --from s3://backups/prod --dir seed --mongod mongod"
         })
 final class RebuildCommand implements Callable<Integer> {
-    @Option(names = "--shard", paramLabel = "NAME", required = true, description = "The shard that is lost for good.")
+    @Option(names = "--shard", paramLabel = "NAME", description = "The shard that is lost for good.")
+    @Nullable
     String shard;
 
     @Option(
@@ -47,6 +52,9 @@ final class RebuildCommand implements Callable<Integer> {
     boolean noWait;
 
     @Mixin
+    ConfigRebuild config;
+
+    @Mixin
     ClusterOption cluster;
 
     @Mixin
@@ -54,6 +62,15 @@ final class RebuildCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (config.isAsked()) {
+            if (shard != null || freeOnly || noWait) {
+                throw new WrongUsage("--config does not go with --shard, --free-only or --no-wait");
+            }
+            return config.run(cluster.uri(), dryRun, yes, output);
+        }
+        if (shard == null) {
+            throw new WrongUsage("what is lost? Give --shard NAME or --config");
+        }
         RebuildRequest request = new RebuildRequest(shard.strip(), freeOnly);
         try (Cluster connected = cluster.connect()) {
             RebuildPlan plan = plan(connected, request);

@@ -136,6 +136,16 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
         return records().getAll(records().keys());
     }
 
+    /** Those that have no end in the store. */
+    public List<Copy> open() {
+        Set<String> stored = keys();
+        return read().stream()
+                .filter(copy -> endOf(copy, ClusterTime.MIN)
+                        .filter(end -> !stored.contains(keyOf(end.row())))
+                        .isPresent())
+                .toList();
+    }
+
     private Set<String> keys() {
         return new HashSet<>(records().keys());
     }

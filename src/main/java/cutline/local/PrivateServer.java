@@ -94,6 +94,12 @@ public final class PrivateServer {
         return running().hosts();
     }
 
+    /** For its control tables. */
+    public Cluster cluster() {
+        Connector connector = running().connector();
+        return new Cluster(connector, connector.direct(address()), false);
+    }
+
     /** Makes a login that can read every database and change nothing. Returns the URI for clients, with that login. */
     public String admitReader() {
         String secret = newPassword();

@@ -29,7 +29,7 @@ public record StoreOwner(
         @Nullable StoreAddress movedTo) {
 
     /** Empty if no cluster has claimed the store. */
-    static Optional<StoreOwner> of(Archive archive) {
+    public static Optional<StoreOwner> of(Archive archive) {
         return versions(archive)
                 .last()
                 .map(Sequence.Numbered::value)

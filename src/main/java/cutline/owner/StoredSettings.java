@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The store's note of what {@code init} saved, for a person who has lost the cluster. Nothing acts on it. */
+/** The store's note of what {@code init} saved, for whoever has lost the cluster or its config group. */
 public record StoredSettings(Archive archive) {
     private static final Noted DAMAGED = new Noted(null, Duration.ZERO, BackupRules.NONE, Goals.NONE);
 

@@ -55,7 +55,10 @@ public record LostShard(
     /** @throws Refused if any of its members answers with data, or the store cannot give its last state */
     public static LostShard survey(Cluster cluster, Archive archive, String name) {
         if (!cluster.isSharded() || name.equals(Group.CONFIG_SHARD)) {
-            throw new Refused("only a shard that is not the config group can be rebuilt; restore into a new cluster");
+            throw new Refused(
+                    cluster.isSharded()
+                            ? "for the config group, give --config"
+                            : "only a part of a sharded cluster can be rebuilt; restore into a new replica set");
         }
         BsonDocument listed = cluster.config().find(Server.CONFIG, "shards", Filters.eq(name)).stream()
                 .findAny()

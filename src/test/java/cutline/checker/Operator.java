@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Preconditions;
 import cutline.checker.act.Backups;
 import cutline.checker.act.BadDeploys;
+import cutline.checker.act.ConfigRebuilds;
 import cutline.checker.act.Delays;
 import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
@@ -59,6 +60,7 @@ record Operator(
             Step.OLD_BUCKET,
             Step.OLD_DISKS,
             Step.REBUILD,
+            Step.REBUILD_CONFIG,
             Step.CLOCK_JUMP,
             Step.CLONE);
     /** They reach into the directory server's files or its requests. */
@@ -67,6 +69,7 @@ record Operator(
             Step.FILES_SHARED,
             Step.FULL_STORE_BACKUP,
             Step.FULL_STORE_RESTORE,
+            Step.REBUILD_CONFIG,
             Step.DELETE_IMAGE,
             Step.OLD_BUCKET);
 
@@ -104,6 +107,7 @@ record Operator(
         OLD_BUCKET,
         OLD_DISKS,
         REBUILD,
+        REBUILD_CONFIG,
         CLOCK_JUMP,
         CLONE,
         FILES_SWAP,
@@ -230,6 +234,7 @@ record Operator(
             case OLD_DISKS -> timelines.putDisksBack(dice);
             case CLOCK_JUMP -> timelines.jumpClock(dice);
             case REBUILD -> new ShardRebuilds(backups, restores, planned).loseAndRebuild(dice);
+            case REBUILD_CONFIG -> new ConfigRebuilds(backups, restores, planned).loseAndRebuild(dice);
             case CLONE -> timelines.startClone(dice);
             default -> throw new IllegalArgumentException(step + " needs no fault of its own");
         }

@@ -10,9 +10,11 @@ import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
@@ -90,6 +92,11 @@ record Disaster(Sandbox sandbox) {
     /** The donor keeps its orphans. */
     void move(String namespace, int k, ReplicaSet to) {
         admin("{moveChunk: '%s', find: {k: %d}, to: '%s'}", namespace, k, to.name());
+    }
+
+    void awaitSigningKeys() {
+        Path keys = sandbox.store().bucketFolder().resolve(LocalStore.PREFIX + "/signing-keys");
+        Await.until("the signing keys to be noted", () -> Files.exists(keys));
     }
 
     /** What it writes from now on is not in the store. */

@@ -3,10 +3,10 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Lists;
 import com.mongodb.client.MongoCollection;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
+import cutline.kit.Ranges;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
@@ -15,12 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.bson.BsonDocument;
-import org.bson.BsonMaxKey;
-import org.bson.BsonMinKey;
-import org.bson.BsonObjectId;
-import org.bson.BsonTimestamp;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -44,7 +39,7 @@ class ManyRangesIT {
                 .testCommands()
                 .snapshotHistory(Duration.ofMinutes(30)));
         Rewinding shop = Rewinding.in(sandbox, "shop");
-        layOut(shop);
+        layOut(sandbox, shop);
         shop.run("{create: 'notes'}");
         // One shard's at a time: a router is quadratic in an ordered insert that alternates.
         shop.insert("orders", RANGES / 2, i -> "{_id: %1$d, k: %1$d}".formatted(2 * i));
@@ -95,27 +90,11 @@ class ManyRangesIT {
                 """.formatted(mode)));
     }
 
-    /** Splitting and moving them would take hours. */
-    private static void layOut(Rewinding shop) {
+    private static void layOut(Sandbox sandbox, Rewinding shop) {
         shop.shardByK("orders");
         shop.admin("{split: 'shop.orders', middle: {k: 1}}");
         shop.admin("{moveChunk: 'shop.orders', find: {k: 1}, to: '%s', _waitForDelete: true}".formatted(shop.shard(1)));
-        BsonDocument ofOrders = Fields.of("uuid", shop.uuid("orders"));
-        BsonTimestamp since = shop.restoring().judge().time();
-        List<BsonDocument> chunks = IntStream.range(0, RANGES)
-                .mapToObj(k -> Fields.of(
-                        "_id", new BsonObjectId(),
-                        "uuid", ofOrders.get("uuid"),
-                        "min", Fields.of("k", k == 0 ? new BsonMinKey() : k),
-                        "max", Fields.of("k", k == RANGES - 1 ? new BsonMaxKey() : k + 1),
-                        "shard", shop.shard(k % 2),
-                        "lastmod", new BsonTimestamp(10, k),
-                        "onCurrentShardSince", since,
-                        "history", List.of(Fields.of("validAfter", since, "shard", shop.shard(k % 2)))))
-                .toList();
-        chunks(shop).deleteMany(ofOrders);
-        Lists.partition(chunks, 10_000).forEach(chunks(shop)::insertMany);
-        shop.admin("{setAllowMigrations: 'shop.orders', allowMigrations: true}");
+        Ranges.alternate(sandbox.cluster(), "shop.orders", RANGES);
     }
 
     private static List<String> ranges(Rewinding shop) {

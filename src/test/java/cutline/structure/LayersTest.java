@@ -301,6 +301,7 @@ class LayersTest {
                         "ClientShare",
                         "DeferredBuilds",
                         "DefinitionChange",
+                        "LiveShard",
                         "LoggedNames",
                         "MemberOplog",
                         "Oplog",

@@ -5,6 +5,7 @@ import cutline.checker.Dice;
 import cutline.checker.record.ClockJump;
 import cutline.checker.record.History;
 import cutline.checker.record.LastingFault;
+import cutline.kit.ConfigLoss;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.LocalStore;
@@ -78,6 +79,10 @@ public record PlannedFaults(Rig rig, Nemesis nemesis, List<SwapFaults.Kind> swap
 
     public ShardLoss lossOf(String shard) {
         return new ShardLoss(rig, nemesis, rig.sandbox().cluster().group(shard), history);
+    }
+
+    public ConfigOutage lossOfConfig(String mongod) {
+        return new ConfigOutage(rig, nemesis, new ConfigLoss(rig.sandbox(), mongod), history);
     }
 
     public ClockJump jumpClock(Dice dice) {

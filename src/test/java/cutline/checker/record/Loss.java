@@ -19,7 +19,8 @@ public record Loss(
         DELETED_IMAGE,
         OLD_BUCKET,
         OLD_DISKS,
-        LOST_SHARD
+        LOST_SHARD,
+        LOST_CONFIG
     }
 
     public boolean took(BsonTimestamp time) {

@@ -15,6 +15,7 @@ public enum Promise {
     LATER_WRITES("An undo loses no other write"),
     EVERY_MEMBER("Every member of a shard holds what its primary holds, and only a missed restore makes one exit"),
     BUILD_TOGETHER("Members that reach each other divide a restore by files, whatever a third does"),
+    CONFIG_REBUILD("A rebuild of the config group loses no acknowledged write on a shard, and copies no shard"),
     REBUILD("A rebuild loses only the lost shard's unlogged writes, lists what that tears, and applies no write twice"),
     STORE_ALONE("The store alone restores into a new cluster"),
     LIVE_DATA("Outside a restore, the cluster holds what its clients wrote"),

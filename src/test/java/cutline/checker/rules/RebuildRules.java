@@ -1,7 +1,9 @@
 package cutline.checker.rules;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import cutline.checker.record.Command;
+import cutline.checker.record.ConfigRebuilt;
 import cutline.checker.record.History;
 import cutline.checker.record.Rebuilt;
 import cutline.checker.record.Times;
@@ -18,6 +20,17 @@ record RebuildRules(History history, Verdict verdict) {
         history.all(Rebuilt.class).stream()
                 .filter(each -> each.operation().isDone())
                 .forEach(this::check);
+        history.all(ConfigRebuilt.class).forEach(this::check);
+    }
+
+    private void check(ConfigRebuilt rebuilt) {
+        List<String> wrong = new ArrayList<>(rebuilt.inconsistencies());
+        Sets.difference(rebuilt.acknowledged(), Set.copyOf(rebuilt.found())).forEach(id -> wrong.add(id + " is lost"));
+        if (Set.copyOf(rebuilt.found()).size() != rebuilt.found().size()) {
+            wrong.add("a document is there twice");
+        }
+        rebuilt.copied().forEach(shard -> wrong.add(shard + " was copied"));
+        verdict.requireNone(Promise.CONFIG_REBUILD, wrong, rebuilt);
     }
 
     private void check(Rebuilt rebuilt) {
