@@ -8,9 +8,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A build's JVM: this one's Java, classes and properties, with a heap and cache of its own. */
-record BuildJvm(Budget budget, boolean isLarge) {
+record BuildJvm(Budget budget, boolean isLong) {
     /** The start-up cache suits only a JVM with these, so scripts/lib/startup-cache.sh has them too. */
     private static final List<String> CACHED_WITH =
             List.of("-XX:+UseCompactObjectHeaders", "--enable-native-access=ALL-UNNAMED");
@@ -21,16 +22,39 @@ record BuildJvm(Budget budget, boolean isLarge) {
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:MetaspaceSize=128m",
+            "-XX:CompileCommand=quiet",
             "-XX:-UsePerfData");
 
-    /** Below this, all that the optimising compiler would inline costs more than it saves. */
-    private static final long LARGE_BUILD_BYTES = 5L << 30;
+    /** Below this, all that the optimising compiler would inline costs more than it saves. See journal/processor-time.md. */
+    private static final long LONG_BUILD_BYTES = 64L << 30;
 
     /**
      * They take two thirds off that compiler's time. It must stay on, as no other uses the processor's AES instructions, and
      * TLS or an encrypted store would cost 69 core-s a GB. See journal/cold-builds.md.
      */
-    private static final List<String> FOR_SMALL_BUILD = List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=800");
+    private static final List<String> LITTLE_INLINING = List.of("-XX:FreqInlineSize=60", "-XX:InlineSmallCode=800");
+
+    /** Code that is hot only at the start, or runs once for a request. Given no room, that compiler leaves it to the quick one. */
+    private static final List<String> NOT_OPTIMISED = Stream.of(
+                    "java.lang.invoke.MethodType",
+                    "java.lang.invoke.MemberName",
+                    "java.lang.invoke.LambdaForm$Name",
+                    "java.lang.invoke.InvokerBytecode",
+                    "java.lang.classfile.",
+                    "jdk.internal.classfile.",
+                    "jdk.internal.constant.",
+                    "java.util.jar.",
+                    "java.util.regex.",
+                    "java.time.",
+                    "software.amazon.",
+                    "org.apache.",
+                    "org.bson.",
+                    "cutline.store.",
+                    "cutline.work.")
+            .map(prefix -> "-XX:CompileCommand=MaxNodeLimit," + prefix + "*::*,1")
+            .toList();
+
+    private static final long LARGE_BUILD_BYTES = 5L << 30;
 
     /** Memory that is touched for the first time costs up to 4 s a GB on a virtual machine, which a small build cannot repay. */
     private static final long LEAST_HEAP_BYTES = 640L << 20;
@@ -66,12 +90,13 @@ record BuildJvm(Budget budget, boolean isLarge) {
                 most.memoryBytes(),
                 LEAST_HEAP_BYTES + size / (isLarge ? DISK_BYTES_A_HEAP_BYTE_WHEN_LARGE : DISK_BYTES_A_HEAP_BYTE));
         return new BuildJvm(
-                new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES)), isLarge);
+                new Budget(heap, new Budget(heap, most.processors()).threads(BuildContext.THREAD_BYTES)),
+                size >= LONG_BUILD_BYTES);
     }
 
     boolean isMuchLike(BuildJvm other) {
         double ratio = (double) budget.memoryBytes() / other.budget.memoryBytes();
-        return isLarge == other.isLarge && Math.max(ratio, 1 / ratio) <= ALIKE;
+        return isLong == other.isLong && Math.max(ratio, 1 / ratio) <= ALIKE;
     }
 
     Process start() throws IOException {
@@ -86,8 +111,9 @@ record BuildJvm(Budget budget, boolean isLarge) {
         command.addAll(OPTIONS);
         command.addAll(budget.jvmOptions());
         command.addAll(budget.memoryBytes() >= LARGE_HEAP_BYTES ? FOR_LARGE_HEAP : FOR_SMALL_HEAP);
-        if (!isLarge) {
-            command.addAll(FOR_SMALL_BUILD);
+        if (!isLong) {
+            command.addAll(LITTLE_INLINING);
+            command.addAll(NOT_OPTIMISED);
         }
         File jar = new File(classPath);
         File cache = new File(classPath.replaceFirst("\\.jar$", "") + "-build.aot");

@@ -16,6 +16,13 @@ class BuildJvmTest {
     }
 
     @Test
+    void aBuildOfAFewMinutesStillSparesTheCompiler() {
+        assertThat(BuildJvm.sizedFor(LARGE_MACHINE, 40L << 30).command())
+                .containsAll(LARGE_MACHINE.jvmOptions())
+                .contains(LITTLE_INLINING);
+    }
+
+    @Test
     void everyBuildKeepsTheCompilerThatUsesTheProcessorsCipher() {
         for (long diskBytes : new long[] {0, 1, 1L << 30, 500L << 30}) {
             assertThat(BuildJvm.sizedFor(LARGE_MACHINE, diskBytes).command())
