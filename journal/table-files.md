@@ -94,7 +94,7 @@ So the extent list has one extent, and nothing is free. An empty table is the he
 
 | Page | Holds | Size before compression |
 |---|---|---|
-| Leaf of records | Record ids and documents | About 48 KB, aimed at a block with little padding; 32 KB with no compressor |
+| Leaf of records | Record ids and documents | About 60 KB, aimed at a block with little padding; 32 KB with no compressor |
 | Leaf of an index | Keys with their shared prefixes left out, and type bits | Just under 16 KB |
 | Internal | Pairs of a separator and a child's address. The first separator is one unused byte | As its batch needs; above that, up to 16 KB |
 

@@ -10,11 +10,11 @@ public record TableFormat(Compressor compressor, boolean sharesPrefixes, int lea
     /** Short of four units, so that the server can add an entry without splitting the leaf. */
     public static final TableFormat INDEX = new TableFormat(Compressor.NONE, true, 16 * 1024 - 256);
 
-    /** Compressed, these leaves come to about the size of the server's own. */
+    /** Compressed, these leaves come to about the size of the server's own. Snappy starts afresh after 64 KB. */
     public static TableFormat records(Compressor compressor) {
         int kibibytes = switch (compressor) {
             case NONE -> 32;
-            case SNAPPY -> 48;
+            case SNAPPY -> 60;
             case ZSTD -> 96;
         };
         return new TableFormat(compressor, false, kibibytes * 1024);
