@@ -86,7 +86,7 @@ public final class BuildMessages {
         return "message " + type.getSimpleName() + " ";
     }
 
-    static String toLine(Record message) {
+    public static String toLine(Record message) {
         return prefix(message.getClass()) + Base64.getEncoder().encodeToString(Records.toBytes(message));
     }
 
@@ -99,7 +99,7 @@ public final class BuildMessages {
         return line.startsWith(prefix(type));
     }
 
-    static <T extends Record> Optional<T> fromLine(String line, Class<T> type) {
+    public static <T extends Record> Optional<T> fromLine(String line, Class<T> type) {
         return holds(line, type)
                 ? Optional.of(Records.fromBytes(
                         Base64.getDecoder().decode(line.substring(prefix(type).length())), type))

@@ -3,7 +3,20 @@ package cutline.lab.generated;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import cutline.base.Budget;
-import cutline.base.Records;
+import cutline.archive.Archive;
+import cutline.base.Parallel;
+import cutline.filebuild.BuildPlan;
+import cutline.filebuild.peers.PeerCard;
+import cutline.filebuild.peers.PeerPort;
+import cutline.filebuild.peers.PeerSettings;
+import cutline.filebuild.peers.TlsPeers;
+import cutline.past.Reading;
+import cutline.run.RunReader;
+import cutline.store.RememberingStore;
+import cutline.work.Meter;
+import cutline.work.WorkKind;
+import java.net.InetAddress;
+import java.util.ArrayList;
 import cutline.filebuild.BuildMessages;
 import cutline.filebuild.BuildMeter;
 import cutline.filebuild.BuildRequest;
@@ -24,10 +37,11 @@ import org.bson.BsonDocument;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
-/** Builds files from a small generated store, so that the JVM can record which classes and methods a build needs. */
+/** Has two members build files from a small generated store, so that the JVM can record which classes and methods a build needs. */
 public final class BuildRehearsal {
     private static final String BUCKET = "rehearsal";
     private static final StoreShape SHAPE = StoreShape.parse("60000-8");
+    private static final List<String> HOSTS = List.of("0", "1");
     private static final int INDEXES = 4;
     private static final int PIECE_BYTES = 8 << 20;
 
@@ -41,7 +55,7 @@ public final class BuildRehearsal {
         try (DirectoryServer server = DirectoryServer.start(folder, DirectoryServer.LOOPBACK, 0, credentials)) {
             StoreAddress address = new StoreAddress(BUCKET, "", server.endpoint());
             try (ObjectStore store = Stores.openRaw(address, () -> credentials)) {
-                build(address, store, folder.resolve("files"));
+                build(address, store, folder);
             }
         } finally {
             MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -56,10 +70,41 @@ public final class BuildRehearsal {
                 CollectionRequest.holding("given", List.of(BsonDocument.parse("{_id: 'given'}"))));
         BuildMessages.Start start = new BuildMessages.Start(
                 new BuildRequest(address, generated.end(), null, collections), BuildSettings.of("snappy"), "");
-        BuildRequest request = Records.fromBytes(Records.toBytes(start), BuildMessages.Start.class)
-                .request();
+        BuildRequest request = relayed(start).request();
+        BuildPlan plan = BuildPlan.of(
+                Reading.at(Reading.underWay(new Archive(store)), request.time(), null, new RunReader(store)),
+                collections);
+        Meter.measureProcess(WorkKind.BUILDING, BuildMessages::toLine);
+        buildTogether(request.following(plan), new RememberingStore(store), folder);
+    }
+
+    private static void buildTogether(BuildRequest request, ObjectStore store, Path folder) {
         FileBuild.Means means =
                 new FileBuild.Means("snappy", Budget.ofProcess(), PIECE_BYTES, Duration.ofMinutes(1), 0);
-        new FileBuild(request, store, folder, means, new BuildMeter()).run();
+        List<PeerCard> cards = new ArrayList<>();
+        List<TlsPeers> group = new ArrayList<>();
+        for (String host : HOSTS) {
+            PeerPort port = new PeerPort(InetAddress.getLoopbackAddress().getHostAddress(), 0, false, false);
+            group.add(new TlsPeers(new PeerSettings(HOSTS, host, port, ""), card -> {
+                synchronized (cards) {
+                    cards.add(relayed(card));
+                    group.forEach(peers -> peers.learn(cards));
+                }
+            }));
+        }
+        Parallel.forEach(group.size(), group, peers -> {
+            BuildMeter meter = new BuildMeter();
+            FileBuild build = new FileBuild(request, store, folder.resolve("member" + peers.self()), means, meter, peers);
+            build.run();
+            relayed(new BuildMessages.Report(meter.progress(), BuildMessages.End.DONE, ""));
+            build.awaitPeers();
+        });
+    }
+
+    /** As it is after the way between a build and its agent. */
+    private static <T extends Record> T relayed(T message) {
+        @SuppressWarnings("unchecked") // It is the class of a T.
+        Class<T> type = (Class<T>) message.getClass();
+        return BuildMessages.fromLine(BuildMessages.toLine(message), type).orElseThrow();
     }
 }
