@@ -115,14 +115,19 @@ public final class Batch {
     private long verifyChecksums(PlacedBatch placed, Compressor compressor) {
         TreeWalk walk = new TreeWalk(blocksFrom(placed.offset()), compressor, new EntrySum());
         List<Subtree> found = walk.childrenOf(placed.top());
+        long leafBytes = 0;
         for (int i = 0; i < found.size(); i++) {
             if (i >= leaves.size()
                     || !Arrays.equals(found.get(i).separator(), leaves.get(i).separator())) {
                 throw new Malformed("the page above the leaves at " + placed.offset() + " has a wrong key");
             }
-            walk.readBlock(found.get(i).address());
+            BlockAddress leaf = found.get(i).address();
+            if (!Blocks.hasChecksumOf(buffer, Math.toIntExact(leaf.offset() - placed.offset()), leaf)) {
+                throw new Malformed("the block at " + leaf.offset() + " fails its checksum");
+            }
+            leafBytes += leaf.size();
         }
-        return walk.blockBytes();
+        return walk.blockBytes() + leafBytes;
     }
 
     private TreeWalk.BlockSource blocksFrom(long offset) {

@@ -47,11 +47,12 @@ public final class BatchTransfer {
         int length = Math.toIntExact(batch.end() - batch.offset());
         int topAt = length - batch.top().address().size();
         CheckedBytes.write(out, batch.toBytes());
-        byte[] recent = disk.recent().take(batch);
-        if (recent != null) {
-            out.write(recent, topAt, length - topAt);
-            out.write(recent, 0, topAt);
-            return;
+        try (RecentBatches.Copy recent = disk.recent().take(batch)) {
+            if (recent != null) {
+                recent.write(topAt, length, out);
+                recent.write(0, topAt, out);
+                return;
+            }
         }
         ByteBuffer buffer = disk.borrow(length);
         try {

@@ -1,5 +1,7 @@
 package cutline.wiredtiger;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -105,6 +107,18 @@ final class Blocks {
         return stored == address.checksum()
                 && Bytes.getInt(block, SIZE_AT) == address.size()
                 && checksum(block, address.size()) == stored;
+    }
+
+    /** The same for a block that lies at {@code at} in a buffer, which stays as it is. */
+    static boolean hasChecksumOf(ByteBuffer buffer, int at, BlockAddress address) {
+        ByteBuffer block = buffer.slice(at, address.size()).order(ByteOrder.LITTLE_ENDIAN);
+        CRC32C checksum = new CRC32C();
+        checksum.update(block.slice(0, CHECKSUM_AT));
+        checksum.update(new byte[Integer.BYTES]);
+        checksum.update(block.position(CHECKSUM_AT + Integer.BYTES));
+        return block.getInt(CHECKSUM_AT) == address.checksum()
+                && block.getInt(SIZE_AT) == address.size()
+                && (int) checksum.getValue() == address.checksum();
     }
 
     /** Requires {@link #hasChecksumOf}, and a format that we know. */
