@@ -72,7 +72,14 @@ record BuildJvm(Budget budget, boolean isLong) {
     private static final List<String> FOR_LARGE_HEAP = List.of(
             "-XX:+UseG1GC", "-XX:G1HeapRegionSize=1m", "-XX:InitialRAMPercentage=100", "-XX:+UseTransparentHugePages");
 
-    private static final List<String> FOR_SMALL_HEAP = List.of("-XX:+UseParallelGC");
+    /** What outlives one collection is such a reply, so it is moved only once, to an old generation that has room for it. */
+    private static final List<String> FOR_SMALL_HEAP = List.of(
+            "-XX:+UseParallelGC",
+            "-XX:InitialRAMPercentage=100",
+            "-XX:-UseAdaptiveSizePolicy",
+            "-XX:NewRatio=4",
+            "-XX:SurvivorRatio=30",
+            "-XX:+AlwaysTenure");
 
     /** A heap that is this many times larger or smaller than planned makes little difference. */
     private static final double ALIKE = 1.5;

@@ -2,35 +2,35 @@ package cutline.lab.generated;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import cutline.base.Budget;
 import cutline.archive.Archive;
+import cutline.base.Budget;
 import cutline.base.Parallel;
+import cutline.filebuild.BuildMessages;
+import cutline.filebuild.BuildMeter;
 import cutline.filebuild.BuildPlan;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuildSettings;
+import cutline.filebuild.CollectionRequest;
+import cutline.filebuild.FileBuild;
 import cutline.filebuild.peers.PeerCard;
 import cutline.filebuild.peers.PeerPort;
 import cutline.filebuild.peers.PeerSettings;
 import cutline.filebuild.peers.TlsPeers;
 import cutline.past.Reading;
 import cutline.run.RunReader;
-import cutline.store.RememberingStore;
-import cutline.work.Meter;
-import cutline.work.WorkKind;
-import java.net.InetAddress;
-import java.util.ArrayList;
-import cutline.filebuild.BuildMessages;
-import cutline.filebuild.BuildMeter;
-import cutline.filebuild.BuildRequest;
-import cutline.filebuild.BuildSettings;
-import cutline.filebuild.CollectionRequest;
-import cutline.filebuild.FileBuild;
 import cutline.store.ObjectStore;
+import cutline.store.RememberingStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import cutline.store.server.DirectoryServer;
+import cutline.work.Meter;
+import cutline.work.WorkKind;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -94,7 +94,8 @@ public final class BuildRehearsal {
         }
         Parallel.forEach(group.size(), group, peers -> {
             BuildMeter meter = new BuildMeter();
-            FileBuild build = new FileBuild(request, store, folder.resolve("member" + peers.self()), means, meter, peers);
+            FileBuild build =
+                    new FileBuild(request, store, folder.resolve("member" + peers.self()), means, meter, peers);
             build.run();
             relayed(new BuildMessages.Report(meter.progress(), BuildMessages.End.DONE, ""));
             build.awaitPeers();
