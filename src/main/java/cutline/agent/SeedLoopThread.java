@@ -35,6 +35,7 @@ public final class SeedLoopThread implements AutoCloseable {
                         own.sharing(),
                         own.version(),
                         new StateFolder(own.stateDir()).seedNotes(address),
+                        own.recorder(),
                         () -> agent.state().map(AgentState::member).isPresent()),
                 clock);
         thread.start();

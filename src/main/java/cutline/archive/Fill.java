@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.fold.CatalogEdit;
 import cutline.oplog.Namespaces;
 import cutline.run.Cursor;
@@ -89,6 +90,11 @@ public record Fill(
     public static UUID digest(byte[] sortKey) {
         ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashBytes(sortKey).asBytes());
         return new UUID(hash.getLong(), hash.getLong());
+    }
+
+    /** Of documents that are each given as {@code {_id: value}}. */
+    public static List<UUID> digests(List<BsonDocument> ids) {
+        return ids.stream().map(id -> digest(SortKey.ofId(RawDocument.of(id)))).toList();
     }
 
     /** The value for {@link #ARM_FIELD}. */

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "explain",
-        description = "Show where a backup's or restore's time went, during it or after it.",
+        description = "Show where the time of a backup, restore or rebuild went, during it or after it.",
         footer = {"%nExamples:", "  cutline explain", "  cutline explain 20270105-140307-3fa9c1 --members"})
 final class ExplainCommand implements Runnable {
     @Parameters(

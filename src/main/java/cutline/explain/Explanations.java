@@ -22,7 +22,7 @@ public record Explanations(Control control) {
     /** An agent notices the end, and writes its last, within this time. */
     private static final Duration LAST_WRITES = Duration.ofSeconds(2);
 
-    /** The backup or restore that is running, or else the one that ended last. */
+    /** The backup, restore or rebuild that is running, or else the one that ended last. */
     public Optional<String> latest() {
         return control.operations()
                 .running()
@@ -67,7 +67,8 @@ public record Explanations(Control control) {
                 .orElseThrow(() -> new Failure("there is no backup or restore '" + id
                         + "', or it ended over two weeks ago; 'cutline list' shows the ids"));
         if (!isRecorded(subject.kind())) {
-            throw new Refused(id + " is neither a backup nor a restore, and only those keep a record of their work");
+            throw new Refused(
+                    id + " is not a backup, a restore or a rebuild, and only those keep a record of their work");
         }
         List<Row<HostWork>> rows = HostWork.rows(control, id).list();
         if (rows.isEmpty() && !subject.isRunning()) {
@@ -79,6 +80,6 @@ public record Explanations(Control control) {
     }
 
     public static boolean isRecorded(Operation.Kind kind) {
-        return kind == Operation.Kind.BACKUP || kind == Operation.Kind.RESTORE;
+        return kind == Operation.Kind.BACKUP || kind == Operation.Kind.RESTORE || kind == Operation.Kind.REBUILD;
     }
 }

@@ -29,6 +29,9 @@ public record BuildRequest(
         @Nullable BuildPlan plan,
         @Nullable Boolean canReplaceMember,
         @Nullable List<String> builders) {
+    /** The others must be a majority while one is synced afresh. */
+    public static final int MEMBERS_TO_REPLACE_ONE = 3;
+
     public BuildRequest(
             StoreAddress store,
             ClusterTime time,

@@ -2,8 +2,10 @@ package cutline.local;
 
 import cutline.filebuild.BuildPlan;
 import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuiltFiles;
 import cutline.filebuild.peers.PeerDirectory;
 import cutline.filebuild.peers.PeerSettings;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -12,7 +14,7 @@ import java.util.function.Supplier;
 public interface BuildSharing {
     BuildSharing ALONE = new BuildSharing() {};
 
-    /** {@code plan} is asked only if no other has planned yet. */
+    /** The request that all follow. It may write other collections than {@code own}. {@code plan} is asked only of the first. */
     default BuildRequest divide(BuildRequest own, Supplier<BuildPlan> plan) {
         return own;
     }
@@ -26,6 +28,11 @@ public interface BuildSharing {
         return PeerDirectory.NONE;
     }
 
-    /** This build has ended, after {@code took}. Until this returns, the others can still read its files. */
-    default void lingerAfter(Duration took) {}
+    /** A folder on the same disk that outlasts this process, so that the next one goes on from the build's saved progress. */
+    default Optional<Path> lastingFolder() {
+        return Optional.empty();
+    }
+
+    /** This build has ended, after {@code took}. Until this returns, the others can still read its files. It may refuse them. */
+    default void finish(BuildRequest request, BuiltFiles built, Duration took) {}
 }

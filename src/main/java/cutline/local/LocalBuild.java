@@ -12,6 +12,8 @@ import cutline.filebuild.EarlyJvm;
 import cutline.job.Job;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ record LocalBuild(
     BuiltFiles run(BuildRequest request, Path files) {
         Duration began = clock.uptime();
         BuildSettings among = settings.among(sharing.settingsFor(request).orElse(null));
+        Work.enter(WorkKind.BUILDING);
         int crashes = 0;
         boolean isFirst = true;
         while (true) {
@@ -49,7 +52,7 @@ record LocalBuild(
                     BuildProcess::close);
             try (build) {
                 BuiltFiles built = await(build, isFirst ? onProcessorTime : _ -> {});
-                sharing.lingerAfter(clock.since(began));
+                sharing.finish(request, built, clock.since(began));
                 return built;
             } catch (IllegalStateException crash) {
                 server.requireAlive();
@@ -68,10 +71,11 @@ record LocalBuild(
         Duration storeAnswered = clock.uptime();
         while (true) {
             Optional<BuiltFiles> built = build.await(AWAIT);
+            BuildProgress now = build.progress();
+            Work.report(now.bytesDone(), now.bytesTotal());
             if (built.isPresent()) {
                 return built.get();
             }
-            BuildProgress now = build.progress();
             build.handle().info().totalCpuDuration().ifPresent(onUsed);
             if (now.waitingFor() == null) {
                 storeAnswered = clock.uptime();

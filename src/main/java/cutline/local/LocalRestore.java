@@ -5,6 +5,7 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.DurableFiles;
 import cutline.base.Failure;
+import cutline.base.Io;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
@@ -25,13 +26,19 @@ import cutline.restore.files.BuiltTables;
 import cutline.restore.files.SampledKeys;
 import cutline.restore.files.TinyCollections;
 import cutline.restore.files.WitnessEntries;
+import cutline.restore.files.member.KeptBuild;
 import cutline.restore.staging.CollectionWriter;
 import cutline.wiredtiger.swap.FolderState;
 import cutline.wiredtiger.swap.LockedFolder;
 import cutline.wiredtiger.swap.MemberFolder;
 import cutline.wiredtiger.swap.OplogTail;
 import cutline.wiredtiger.swap.Replacement;
+import cutline.wiredtiger.swap.SwappedTable;
+import cutline.work.Work;
+import cutline.work.WorkKind;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +83,7 @@ public final class LocalRestore {
 
     private final Set<Name> loaded = ConcurrentHashMap.newKeySet();
     private final List<UnwrittenIndex> unwritten = new ArrayList<>();
+    private final List<SwappedTable> swapped = new ArrayList<>();
     private final AtomicLong loadedBytes = new AtomicLong();
     private final Map<Name, List<Twins>> twins = new ConcurrentSkipListMap<>();
     private final Map<Name, List<String>> notUnique = new ConcurrentSkipListMap<>();
@@ -112,7 +120,8 @@ public final class LocalRestore {
     public PrivateServer run(Consumer<Hosts> first, BuildSharing sharing) {
         progress.update("planning", 0, 0);
         Optional<BuildRequest> request = past.read(cluster ->
-                plan(cluster).map(own -> sharing.divide(own, () -> BuildPlan.of(cluster, own.collections()))));
+                plan(cluster, sharing).map(own -> sharing.divide(own, () -> BuildPlan.of(cluster, own.collections()))));
+        request.ifPresent(this::follow);
         server.start();
         try {
             first.accept(server.hosts());
@@ -135,6 +144,11 @@ public final class LocalRestore {
         return List.copyOf(unwritten);
     }
 
+    /** After {@link #run}: the tables that came by files. */
+    public List<SwappedTable> swapped() {
+        return List.copyOf(swapped);
+    }
+
     /** After {@link #run}. */
     public BuildCost buildCost() {
         return building.isZero() ? BuildCost.NONE : new BuildCost(building, builtBytes);
@@ -151,20 +165,23 @@ public final class LocalRestore {
     }
 
     /** Empty if nothing comes by files. What a filter will match is not known, so {@link #requireRoom} sees to that. */
-    private Optional<BuildRequest> plan(ClusterAt cluster) {
+    private Optional<BuildRequest> plan(ClusterAt cluster, BuildSharing sharing) {
         program.requireFitFor(cluster);
         List<LocalCollection> written = TinyCollections.worthWriting(
                 only(collection -> collection.canBeWritten(cluster)), collection -> collection.estimateBytes(cluster));
-        forEach(written, collection -> requests.put(collection.name(), collection.request(cluster)));
-        List<CollectionRequest> inOrder = written.stream().map(this::requestOf).toList();
+        List<CollectionRequest> inOrder = Parallel.map(AT_ONCE, written, collection -> collection.request(cluster));
+        Set<Name> names = written.stream().map(LocalCollection::name).collect(Collectors.toSet());
 
         long besideBuild = SERVER_BYTES
-                + only(collection ->
-                                !isWritten(collection) && collection.filter().isEmpty())
+                + only(collection -> !names.contains(collection.name())
+                                && collection.filter().isEmpty())
                         .stream()
                         .mapToLong(collection -> LOADED_DISK_BYTES * collection.estimateBytes(cluster))
                         .sum();
-        long free = folder.freeBytes();
+        long free = folder.freeBytes()
+                + sharing.lastingFolder()
+                        .map(kept -> new KeptBuild(kept).bytes())
+                        .orElse(0L);
         long forBuild = DiskNeed.estimate(cluster, inOrder, free - besideBuild);
         if (besideBuild + forBuild > free) {
             throw new Refused("it needs about " + Units.bytes(besideBuild + forBuild) + " in " + folder.given()
@@ -175,6 +192,13 @@ public final class LocalRestore {
                 : Optional.of(new BuildRequest(past.address(), past.time(), CatalogSummary.of(cluster), inOrder)
                         .needing(forBuild)
                         .withFullPace(true));
+    }
+
+    private void follow(BuildRequest request) {
+        Map<String, CollectionRequest> asked = Maps.uniqueIndex(request.collections(), CollectionRequest::name);
+        for (LocalCollection each : collections) {
+            Optional.ofNullable(asked.get(each.name().toString())).ifPresent(its -> requests.put(each.name(), its));
+        }
     }
 
     private void requireRoom() {
@@ -197,7 +221,7 @@ public final class LocalRestore {
                                 clock,
                                 progress,
                                 used -> building = used)
-                        .run(request, filesFolder())),
+                        .run(request, sharing.lastingFolder().orElse(filesFolder()))),
                 () -> {
                     create();
                     checkSamples();
@@ -205,6 +229,10 @@ public final class LocalRestore {
                     forEach(only(each -> !isWritten(each) && !each.source().isTimeSeries()), this::load);
                 });
         Parallel.forEach(work.size(), work, Runnable::run);
+        Work.enter(WorkKind.FINISHING);
+        sharing.lastingFolder()
+                .ifPresent(kept -> folder.write(
+                        () -> Io.run(() -> Files.move(kept, filesFolder(), StandardCopyOption.ATOMIC_MOVE))));
         return built.resultNow();
     }
 
@@ -289,6 +317,7 @@ public final class LocalRestore {
                             filesOf(each, files),
                             filesFolder()))
                     .toList();
+            replacements.forEach(each -> swapped.addAll(each.destinations(state)));
             data.beginSwapOfChecked(sideFolder().resolve("swap"), replacements, OplogTail.KEEP);
             data.finish();
         }

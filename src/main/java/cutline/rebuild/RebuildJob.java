@@ -8,6 +8,8 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
+import cutline.control.BuildCheck;
+import cutline.control.BuildChecks;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.job.AgentContext;
@@ -113,6 +115,7 @@ public final class RebuildJob implements Job {
         }
 
         List<String> late = members.awaitOpen(agent.cluster().connector(), state);
+        askForSecondFold(Objects.requireNonNull(state.anchor()));
         List<String> remarks = new ArrayList<>(state.remarks());
         if (!late.isEmpty()) {
             remarks.add(Units.some(late) + " took no files, and will join by an initial sync.");
@@ -120,6 +123,17 @@ public final class RebuildJob implements Job {
         LogEnd end = logEnd();
         remarks.addAll(missed(end).remarks());
         return done(end.read(), remarks);
+    }
+
+    /** Members share what they build, so one wrong bit could have reached them all. */
+    private void askForSecondFold(Anchor anchor) {
+        Group shard = rows.plan().value().orElseThrow().shard();
+        rows.built()
+                .value()
+                .ifPresent(built -> new BuildChecks(agent.control())
+                        .begin(
+                                new BuildCheck(operation.id(), shard, anchor.time(), anchor.time()),
+                                built.collections()));
     }
 
     private LostShard proveLost(HeldLease lease, HealthyGroups groups, SeedWatch members) {

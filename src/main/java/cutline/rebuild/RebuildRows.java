@@ -4,7 +4,7 @@ import cutline.control.Control;
 import cutline.control.LargeRow;
 import cutline.control.Row;
 import cutline.control.Rows;
-import cutline.filebuild.BuildPlan;
+import cutline.filebuild.BuildRequest;
 import cutline.filebuild.peers.PeerDirectory;
 import cutline.oplog.LoggedSessions;
 import cutline.restore.files.FilesRows;
@@ -50,9 +50,13 @@ public record RebuildRows(Control control, String operation) {
         return new LargeRow<>(control.table().forDocuments(), id("torn"), Torn.class);
     }
 
-    /** That of the first member to have made one. */
-    public LargeRow<BuildPlan> buildPlan() {
-        return new LargeRow<>(control.table().forDocuments(), id("stretches"), BuildPlan.class);
+    /** That of the first member to have made one. Sizes in the store change, and with them what is worth writing. */
+    public LargeRow<BuildRequest> buildRequest() {
+        return new LargeRow<>(control.table().forDocuments(), id("request"), BuildRequest.class);
+    }
+
+    public LargeRow<BuiltSums> built() {
+        return new LargeRow<>(control.table().forDocuments(), id("built"), BuiltSums.class);
     }
 
     public PeerDirectory peerDirectory() {

@@ -11,9 +11,15 @@ public record SeedReport(String host, Stage stage, String text, long bytesDone, 
         BUILDING,
         /** It has the collections' files, and needs nothing more from the others. */
         FINISHING,
-        /** Its data folder is complete and on disk, beside the empty one. */
+        /** Its data folder is complete and on disk, beside the empty one. It reads the files again while it waits. */
+        COMPLETE,
+        /** It has also read every block back. */
         READY,
-        FAILED
+        FAILED;
+
+        boolean hasFolder() {
+            return this == COMPLETE || this == READY;
+        }
     }
 
     public SeedReport(String host, Stage stage, String text) {

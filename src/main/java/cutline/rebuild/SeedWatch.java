@@ -7,10 +7,13 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
+import cutline.filebuild.BuildRequest;
 import cutline.job.HeldLease;
 import cutline.mongo.Connector;
 import cutline.mongo.NoOp;
 import cutline.mongo.Server;
+import cutline.work.Work;
+import cutline.work.WorkKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
 
 /** The leader's waits for the members. A majority must come through each, and a minority is waited for only so long. */
@@ -34,7 +38,7 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
     /** Refuses unless a majority have agents that could give them files. */
     void awaitAgents(RebuildState state) {
         Duration began = clock.uptime();
-        while (hostsIn(rows.recentReports(), SeedReport.Stage.WAITING).size() < state.majority()) {
+        while (hostsIn(rows.recentReports(), SeedReport.Stage.WAITING::equals).size() < state.majority()) {
             requireEnoughLeft(state, Refused::new);
             if (clock.since(began).compareTo(TO_REPORT) > 0) {
                 List<String> silent = new ArrayList<>(state.hosts());
@@ -47,6 +51,7 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
     }
 
     void awaitReady(RebuildState state, Runnable requireRunning) {
+        Work.enter(WorkKind.WAITING);
         Duration began = clock.uptime();
         Duration hadMajority = began;
         Duration deadline = null;
@@ -54,9 +59,11 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
             requireRunning.run();
             requireEnoughLeft(state, Failure::new);
             List<SeedReport> reports = rows.recentReports();
-            int ready = hostsIn(reports, SeedReport.Stage.READY).size();
+            SeedReport.Stage enough = stageThatCounts(reports);
+            int ready = hostsIn(reports, stage -> stage == enough || stage == SeedReport.Stage.READY)
+                    .size();
             List<SeedReport> busy = reports.stream()
-                    .filter(report -> report.stage().compareTo(SeedReport.Stage.READY) < 0)
+                    .filter(report -> report.stage().compareTo(enough) < 0)
                     .toList();
             if (ready >= state.majority()) {
                 deadline = deadline != null
@@ -87,6 +94,13 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
         }
     }
 
+    /** As in a restore, files may be read again after the opening only where a damaged member could be synced afresh. */
+    static SeedReport.Stage stageThatCounts(List<SeedReport> reports) {
+        return hostsIn(reports, SeedReport.Stage::hasFolder).size() >= BuildRequest.MEMBERS_TO_REPLACE_ONE
+                ? SeedReport.Stage.COMPLETE
+                : SeedReport.Stage.READY;
+    }
+
     /** Returns the members that have no files. It spares the group the election timeout. */
     List<String> awaitOpen(Connector connector, RebuildState state) {
         lease.note("opening the shard");
@@ -101,7 +115,7 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
                         .filter(host -> !primaries.contains(host) && !secondaries.contains(host))
                         .toList();
                 // An agent that has not heard of the opening discards its files once the rebuild has ended.
-                List<String> ready = hostsIn(rows.recentReports(), SeedReport.Stage.READY);
+                List<String> ready = hostsIn(rows.recentReports(), SeedReport.Stage::hasFolder);
                 boolean awaitsAny =
                         !Collections.disjoint(late, ready) && clock.since(began).compareTo(LEAST_GRACE) < 0;
                 if (!primaries.isEmpty()
@@ -148,9 +162,9 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
         }
     }
 
-    private static List<String> hostsIn(List<SeedReport> reports, SeedReport.Stage stage) {
+    private static List<String> hostsIn(List<SeedReport> reports, Predicate<SeedReport.Stage> stage) {
         return reports.stream()
-                .filter(report -> report.stage() == stage)
+                .filter(report -> stage.test(report.stage()))
                 .map(SeedReport::host)
                 .toList();
     }

@@ -7,34 +7,23 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
-import cutline.job.Faults;
-import cutline.local.StepProgress;
+import cutline.explain.WorkRecorder;
 import cutline.mongo.Cluster;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.mongo.ServerErrors;
 import cutline.mongo.Shard;
-import cutline.oplog.LoggedSessions;
 import cutline.rebuild.LostShard;
 import cutline.rebuild.RebuildRequest;
 import cutline.rebuild.RebuildRows;
 import cutline.rebuild.RebuildState;
-import cutline.rebuild.SeedPlan;
 import cutline.rebuild.SeedReport;
-import cutline.restore.files.member.BuildCompany;
 import cutline.restore.files.member.ShareAt;
 import cutline.restore.files.member.Supervision;
-import cutline.store.ObjectStore;
-import cutline.store.Stores;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -51,7 +40,9 @@ public final class SeedLoop implements AutoCloseable {
     private static final Duration IDLE = Duration.ofSeconds(1);
     private static final Duration BUSY = Duration.ofMillis(200);
     private static final Duration REPORT_EVERY = Duration.ofSeconds(2);
-    private static final int MOST_BUILDS = 3;
+
+    /** Its record of work is written by another thread, over the same connection. */
+    private static final Duration FOR_LAST_RECORD = Duration.ofSeconds(20);
 
     /**
      * @param member reached with a login that it takes while it has no users
@@ -64,6 +55,7 @@ public final class SeedLoop implements AutoCloseable {
             ShareAt shareAt,
             String release,
             SeedNote.Keeper notes,
+            WorkRecorder recorder,
             BooleanSupplier isInGroup) {}
 
     private final Setup setup;
@@ -71,7 +63,7 @@ public final class SeedLoop implements AutoCloseable {
     private final SeedOpening opening;
     private @Nullable Cluster cluster;
     private @Nullable Connector anonymous;
-    private volatile SeedReport report = new SeedReport("", SeedReport.Stage.WAITING, "");
+    private Duration connectedUntil = Duration.ZERO;
 
     public SeedLoop(Setup setup, Clock clock) {
         this.setup = setup;
@@ -86,7 +78,9 @@ public final class SeedLoop implements AutoCloseable {
         }
         Optional<SeedNote> note = setup.notes().read();
         if (note.isEmpty() && setup.isInGroup().getAsBoolean()) {
-            disconnect();
+            if (clock.uptime().compareTo(connectedUntil) >= 0) {
+                disconnect();
+            }
             return IDLE;
         }
         if (note.isEmpty() && hello().filter(LostShard::isUninitiated).isEmpty()) {
@@ -123,8 +117,8 @@ public final class SeedLoop implements AutoCloseable {
         if (host.isEmpty()) {
             return;
         }
-        report = new SeedReport(host.get(), SeedReport.Stage.WAITING, "waiting for the leader");
-        try (Builds builds = new Builds(rows)) {
+        SeedBuilds builds = new SeedBuilds(setup, rows, host.get(), clock);
+        try (builds) {
             EmptyMember member = inspect(request, host.get());
             SeedNote note = new SeedNote(rows.operation(), member.setup().dataFolder(), false);
             if (earlier.isEmpty()) {
@@ -132,35 +126,32 @@ public final class SeedLoop implements AutoCloseable {
                 note.folder().discard();
                 setup.notes().write(note);
             }
-            follow(rows, () -> {
-                if (!note.folder().isReady()) {
-                    builds.step(member, note.folder());
+            follow(rows, builds, () -> {
+                if (!builds.step(member, note.folder()) || rows.state().phase() != RebuildState.Phase.OPENING) {
                     return false;
                 }
-                builds.close();
-                report = new SeedReport(host.get(), SeedReport.Stage.READY, "ready");
-                if (rows.state().phase() != RebuildState.Phase.OPENING) {
-                    return false;
-                }
+                builds.handOver();
                 setup.notes().write(new SeedNote(note.operation(), note.dataFolder(), true));
                 return true;
             });
             // It stays ready for the leader, which would otherwise end before this member serves.
-            follow(rows, () -> !continueOpening());
+            follow(rows, builds, () -> !continueOpening());
         } catch (Failure failure) {
             LOG.warn("its member cannot take part in rebuild {}: {}", rows.operation(), failure.getMessage());
-            report = new SeedReport(host.get(), SeedReport.Stage.FAILED, String.valueOf(failure.getMessage()));
-            follow(rows, () -> false);
+            builds.fail(failure);
+            follow(rows, builds, () -> false);
+        } finally {
+            connectedUntil = clock.uptime().plus(FOR_LAST_RECORD);
         }
     }
 
     /** Repeats {@code step} until that is done or the rebuild has ended, and reports meanwhile. A build outlasts an election. */
-    private void follow(RebuildRows rows, BooleanSupplier step) {
+    private void follow(RebuildRows rows, SeedBuilds builds, BooleanSupplier step) {
         SeedReport.Stage reported = null;
         Duration reportedAt = Duration.ZERO;
         while (true) {
             try {
-                SeedReport now = report;
+                SeedReport now = builds.report();
                 if (now.stage() != reported || clock.since(reportedAt).compareTo(REPORT_EVERY) > 0) {
                     if (rows.control().operations().hasEnded(rows.operation())) {
                         return;
@@ -243,71 +234,5 @@ public final class SeedLoop implements AutoCloseable {
     @Override
     public void close() {
         disconnect();
-    }
-
-    /** One rebuild's tries at the data folder, each on a thread of its own. */
-    private final class Builds implements AutoCloseable {
-        private final RebuildRows rows;
-        private final ExecutorService thread = Executors.newSingleThreadExecutor();
-        private @Nullable Future<?> running;
-        private int begun;
-
-        Builds(RebuildRows rows) {
-            this.rows = rows;
-        }
-
-        void step(EmptyMember member, SeedFolder folder) {
-            if (running == null) {
-                rows.plan().value().ifPresent(plan -> {
-                    begun++;
-                    running = thread.submit(() -> build(plan, member, folder));
-                });
-            } else if (running.state() == Future.State.FAILED) {
-                Throwable cause = running.exceptionNow();
-                running = null;
-                LOG.warn("the build of its member's data folder has failed", cause);
-                if (cause instanceof Refused || begun == MOST_BUILDS) {
-                    throw new Failure(Faults.describe(cause), cause);
-                }
-            }
-        }
-
-        private void build(SeedPlan plan, EmptyMember member, SeedFolder folder) {
-            String host = report.host();
-            report = new SeedReport(host, SeedReport.Stage.BUILDING, "reading the catalog");
-            AtomicReference<SeedReport.Stage> stage = new AtomicReference<>(SeedReport.Stage.BUILDING);
-            StepProgress progress = (text, done, total) ->
-                    report = new SeedReport(host, Objects.requireNonNull(stage.get()), text, done, total);
-            Runnable onBuilt = () -> {
-                stage.set(SeedReport.Stage.FINISHING);
-                progress.update("serving its files to the others", 0, 0);
-            };
-            BuildCompany company = new BuildCompany(member.setup(), setup.shareAt(), setup.release(), rows.control());
-            SeedSharing sharing = new SeedSharing(rows, company, onBuilt, clock);
-            try (ObjectStore store = Stores.open(plan.store())) {
-                new ShardSeed(plan, store, member, clock).build(folder, this::awaitLastWrites, sharing, progress);
-            }
-        }
-
-        private List<LoggedSessions.LastWrite> awaitLastWrites() {
-            while (true) {
-                try {
-                    Optional<RebuildRows.LastWrites> written = rows.lastWrites().value();
-                    if (written.isPresent()) {
-                        return written.get().writes();
-                    }
-                } catch (MongoException e) {
-                    LOG.debug("the control tables did not answer", e);
-                }
-                clock.sleep(BUSY);
-            }
-        }
-
-        /** Returns once nothing more is written. */
-        @Override
-        public void close() {
-            thread.shutdownNow();
-            thread.close();
-        }
     }
 }

@@ -8,7 +8,6 @@ import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
-import cutline.local.BuildSharing;
 import cutline.local.Listening;
 import cutline.local.LocalCollection;
 import cutline.local.LocalRestore;
@@ -70,7 +69,7 @@ final class ShardSeed {
     void build(
             SeedFolder folder,
             Supplier<List<LoggedSessions.LastWrite>> lastWrites,
-            BuildSharing sharing,
+            SeedSharing sharing,
             StepProgress progress) {
         List<CatalogEntry> catalog = read(plan.shard().shard(), GroupAt::catalog);
         StoredRouting routing = read(Group.CONFIG_SHARD, StoredRouting::of);
@@ -82,7 +81,7 @@ final class ShardSeed {
         CatalogSummary summary =
                 CatalogSummary.of(time(), plan.groups(), Lists.transform(collections, LocalCollection::source));
 
-        folder.discard();
+        folder.begin();
         try (ScratchFolder scratch = ScratchFolder.claim(folder.scratch())) {
             LocalRestore restore = new LocalRestore(
                     scratch,
@@ -99,7 +98,7 @@ final class ShardSeed {
             Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, each -> each.completeAsStored(hosts));
             writeOwnTables(hosts.leading(), catalog, routing, lastWrites.get());
             server.stop();
-            folder.keep(server.dataFolder());
+            folder.keep(server.dataFolder(), sharing.readsAllBack() ? List.of() : restore.swapped());
         }
     }
 

@@ -5,8 +5,6 @@ import cutline.archive.AwaitedBase;
 import cutline.archive.Fill;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
-import cutline.bson.RawDocument;
-import cutline.bson.SortKey;
 import cutline.control.DirtySpans;
 import cutline.job.HeldLease;
 import cutline.past.CollectionAt;
@@ -46,11 +44,7 @@ public record FillHistory(TargetArchive history, State state) {
         CollectionAt.Sharding sharding = source.sharding();
         return new Fill(
                 // With any list, a release that would lose the order refuses the time.
-                erased.isEmpty() && !source.isCapped()
-                        ? null
-                        : erased.stream()
-                                .map(id -> Fill.digest(SortKey.ofId(RawDocument.of(id))))
-                                .toList(),
+                erased.isEmpty() && !source.isCapped() ? null : Fill.digests(erased),
                 Fill.ADVICE,
                 operation,
                 staging,

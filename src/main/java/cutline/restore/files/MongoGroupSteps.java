@@ -53,8 +53,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The real {@link GroupSteps}. */
 final class MongoGroupSteps implements GroupSteps, AutoCloseable {
-    /** The others must be a majority while one is synced afresh. */
-    private static final int MEMBERS_TO_REPLACE_ONE = 3;
 
     private static final String LOAD_TINY = "fill tiny collections";
     private static final String LOAD_REST = "fill what was not written";
@@ -355,7 +353,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         Thread.ofPlatform().daemon().start(plan);
         return request.needing(requireDisk(request.collections(), placement))
                 .following(job.heldLease().waiting(() -> Parallel.await(plan)))
-                .inGroupThatCanReplaceMember(sound >= MEMBERS_TO_REPLACE_ONE)
+                .inGroupThatCanReplaceMember(sound >= BuildRequest.MEMBERS_TO_REPLACE_ONE)
                 .dividedAmong(builders(Lists.transform(members, DataMember::host)));
     }
 

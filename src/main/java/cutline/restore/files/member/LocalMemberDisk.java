@@ -206,11 +206,7 @@ public final class LocalMemberDisk implements MemberDisk {
     }
 
     private List<Path> uncheckedLists() {
-        return children(side).stream()
-                .filter(child -> child.getName().startsWith(SwappedFilesCheck.LIST_PREFIX)
-                        && !child.getName().endsWith(".tmp"))
-                .map(File::toPath)
-                .toList();
+        return SwappedFilesCheck.dueIn(side);
     }
 
     @Override

@@ -9,14 +9,17 @@ import cutline.wiredtiger.CorruptFile;
 import cutline.wiredtiger.TableDisk;
 import cutline.wiredtiger.swap.MemberFolder;
 import cutline.wiredtiger.swap.SwappedTable;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * on if the table is dropped or no longer has it.
  */
 public final class SwappedFilesCheck extends BackgroundCheck {
-    static final String LIST_PREFIX = "unchecked-";
+    private static final String LIST_PREFIX = "unchecked-";
 
     private static final Logger LOG = LoggerFactory.getLogger(SwappedFilesCheck.class);
     private static final Duration LOOK_AGAIN_AFTER = Duration.ofSeconds(1);
@@ -51,8 +54,23 @@ public final class SwappedFilesCheck extends BackgroundCheck {
     }
 
     /** Harmless if the swap is then not made: the tables are checked as they are. */
-    static void noteDue(Path side, List<SwappedTable> tables) {
+    public static void noteDue(Path side, List<SwappedTable> tables) {
         DurableFiles.write(side.resolve(LIST_PREFIX + UUID.randomUUID()), Records.toBytes(new Unchecked(tables)));
+    }
+
+    /** The lists of {@link #noteDue} that have not passed yet. */
+    public static List<Path> dueIn(Path side) {
+        return Stream.ofNullable(side.toFile().listFiles())
+                .flatMap(Arrays::stream)
+                .filter(child -> child.getName().startsWith(LIST_PREFIX)
+                        && !child.getName().endsWith(".tmp"))
+                .map(File::toPath)
+                .toList();
+    }
+
+    /** For a data folder that no server is using. */
+    public static MemberDisk.RunningCheck ofStopped(Path data, Path side, Clock clock) {
+        return new SwappedFilesCheck(data, dueIn(side), () -> {}, clock).start();
     }
 
     @Override
