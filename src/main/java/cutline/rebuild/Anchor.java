@@ -24,6 +24,15 @@ public record Anchor(ClusterTime time, long term) {
         return new Anchor(now.max(last.time().next()), last.term() + TERMS_SKIPPED);
     }
 
+    Anchor next() {
+        return new Anchor(time.next(), term);
+    }
+
+    /** The moment that a shard's members build. See {@link LogMend}. */
+    public Anchor previous() {
+        return new Anchor(time.previous(), term);
+    }
+
     /** Whether a rebuild put the log there, and no member's entry has followed. */
     static boolean isAt(LogPosition position) {
         return new Anchor(position.time(), position.term()).position().isSameEntry(position);

@@ -3,9 +3,11 @@ package cutline.rebuild;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.bson.ShardKey;
+import cutline.fold.CatalogEntry;
 import cutline.past.ChunkTable;
 import cutline.past.CollectionAt;
 import cutline.past.GroupAt;
+import cutline.standby.promotion.ShardKeyIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +24,7 @@ import org.bson.BsonValue;
  *
  * @param at when the donor gave it up
  */
-record ArrivedRange(UUID collection, BsonDocument min, BsonDocument max, String donor, ClusterTime at) {
+public record ArrivedRange(UUID collection, BsonDocument min, BsonDocument max, String donor, ClusterTime at) {
     static List<ArrivedRange> allIn(GroupAt config, String shard, ClusterTime since, StoredRouting before) {
         List<ArrivedRange> arrived = new ArrayList<>();
         StoredGroups.scan(config, StoredRouting.CHUNKS, chunk -> {
@@ -70,11 +72,21 @@ record ArrivedRange(UUID collection, BsonDocument min, BsonDocument max, String 
                         && Arrays.compareUnsigned(min, ShardKey.ofBound(other.max())) < 0);
     }
 
-    /** Tests a document's shard key. The last range also takes a key that is all MaxKey. */
-    Predicate<byte[]> keys() {
+    /** The command by which a server that has {@code stored} finds these documents. Empty if it has no index for that. */
+    public Optional<BsonDocument> findIn(CatalogEntry stored, BsonDocument shardKey) {
+        return ShardKeyIndex.of(stored, shardKey).map(index -> index.find(min, isLast() ? null : max));
+    }
+
+    /** Tests a document's shard key. */
+    public Predicate<byte[]> keys() {
         byte[] from = ShardKey.ofBound(min);
         byte[] to = ShardKey.ofBound(max);
-        boolean isLast = max.values().stream().allMatch(value -> value instanceof BsonMaxKey);
+        boolean isLast = isLast();
         return key -> Arrays.compareUnsigned(from, key) <= 0 && (isLast || Arrays.compareUnsigned(key, to) < 0);
+    }
+
+    /** The last range also takes a key that is all MaxKey. */
+    private boolean isLast() {
+        return max.values().stream().allMatch(value -> value instanceof BsonMaxKey);
     }
 }

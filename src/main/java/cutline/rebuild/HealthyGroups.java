@@ -18,7 +18,6 @@ import cutline.past.Name;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,15 +29,14 @@ import org.bson.BsonString;
 public final class HealthyGroups implements AutoCloseable {
     private static final int AT_ONCE = 16;
 
-    /** Each shard's part in these can be done twice, or late. */
-    private static final Set<String> HARMLESS_COMMANDS = Set.of("dropCollection", "dropDatabase");
-
     private static final String OWN_DATABASES = "shard.catalog.databases";
 
     private final Connector connector;
+    private final String lost;
     private final Map<String, Endpoint> primaries = new LinkedHashMap<>();
 
     HealthyGroups(Cluster cluster, String lost, Runnable keepAlive) {
+        this.lost = lost;
         this.connector = cluster.connector().another();
         primaries.put(Group.CONFIG_SHARD, new Endpoint(cluster.config(), keepAlive));
         cluster.shards().stream()
@@ -48,7 +46,15 @@ public final class HealthyGroups implements AutoCloseable {
     }
 
     Endpoint config() {
-        return Objects.requireNonNull(primaries.get(Group.CONFIG_SHARD));
+        return primaryOf(Group.CONFIG_SHARD);
+    }
+
+    Endpoint primaryOf(String shard) {
+        Endpoint primary = primaries.get(shard);
+        if (primary == null) {
+            throw Rebuilds.beyondRebuild(shard + " has left the cluster");
+        }
+        return primary;
     }
 
     /** By name, the tables of {@code config} that {@code shard} needs, and that no log has. */
@@ -96,8 +102,10 @@ public final class HealthyGroups implements AutoCloseable {
 
     /** Describes one with which nobody knows how far the lost shard had got. */
     Optional<String> commandUnderWay() {
-        for (BsonDocument command : find(Name.parse(Namespaces.DDL_COORDINATORS).collection(), new BsonDocument())) {
-            if (!HARMLESS_COMMANDS.contains(kindOf(command))) {
+        List<BsonDocument> commands =
+                find(Name.parse(Namespaces.DDL_COORDINATORS).collection(), new BsonDocument());
+        for (BsonDocument command : commands) {
+            if (!WaitingCommands.mayGoOn(command, lost)) {
                 return Optional.of("the cluster is in the middle of " + describeCommand(command));
             }
         }
@@ -110,7 +118,9 @@ public final class HealthyGroups implements AutoCloseable {
             String command = section.getDocument("reason", new BsonDocument())
                     .getString("command", new BsonString("a command"))
                     .getValue();
-            if (!command.equals("recvChunk") && !command.startsWith("drop")) {
+            if (!command.equals("recvChunk")
+                    && !command.startsWith("drop")
+                    && commands.stream().noneMatch(waiting -> WaitingCommands.holds(waiting, section))) {
                 return Optional.of(Fields.text(section, "_id") + " is blocked by " + command);
             }
         }

@@ -10,10 +10,8 @@ import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
-import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.bson.RawDocument;
-import cutline.bson.ShardKey;
 import cutline.bson.SortKey;
 import cutline.chain.ChainWriter;
 import cutline.control.Control;
@@ -26,7 +24,6 @@ import cutline.past.FeatureVersions;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
-import cutline.run.KeyRange;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Sorter;
@@ -37,23 +34,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /**
- * Adds one slice to a lost shard's log, which brings it to the {@link Anchor}: today's collections, the ranges that have arrived,
- * and no erased document. Members build just what the log then says, orphans included. So the history goes on from there, and
- * nothing has to be copied.
+ * Adds two slices to a lost shard's log, which bring it to the {@link Anchor}. The first has today's collections, the ranges that
+ * have arrived, and the deletes of erased documents. Members build just what the log then says, orphans included. The second
+ * deletes what the shard had held of those ranges before, which only the members' indexes can find without reading everything.
+ * So the history goes on from there, and nothing has to be copied.
  */
 final class LogMend {
     private static final long RUN_BYTES = 24 << 20;
     private static final long SORTER_BYTES = 32 << 20;
-    private static final long PIECE_BYTES = 256 << 20;
-    private static final int PIECES_AT_ONCE = 4;
     private static final byte[] NO_BODY = {};
 
     private final Control control;
@@ -61,26 +55,27 @@ final class LogMend {
     private final StoredGroups stored;
     private final String shard;
     private final Anchor anchor;
-    private final Consumer<String> awaitLog;
+    private final Anchor first;
+    private final Donors donors;
 
-    /** @param awaitLog returns once that healthy group's log has reached the anchor */
-    LogMend(Control control, Archive archive, String shard, Anchor anchor, Consumer<String> awaitLog) {
+    LogMend(Control control, Archive archive, String shard, Anchor anchor, Donors donors) {
         this.control = control;
         this.archive = archive;
         this.stored = new StoredGroups(archive);
         this.shard = shard;
         this.anchor = anchor;
-        this.awaitLog = awaitLog;
+        this.first = anchor.previous();
+        this.donors = donors;
     }
 
     /** It can be repeated. If it is refused, nothing has been written. */
-    void run(String holder) {
+    void begin(String holder) {
         GroupView lost = stored.view(shard);
         LogPosition last = LogEnd.positionOf(lost);
-        if (last.isSameEntry(anchor.position())) {
+        if (last.isSameEntry(first.position())) {
             return;
         }
-        if (!last.time().isBefore(anchor.time())) {
+        if (!last.time().isBefore(first.time())) {
             throw hasMoved();
         }
 
@@ -97,8 +92,26 @@ final class LogMend {
                             shard + " was lost, and its writes of that time are not in the store",
                             anchor.time().instant(),
                             null));
-            append(lost, last, changes.sorted(), holder);
+            append(lost, last, first, changes.sorted(), holder);
         }
+    }
+
+    /** It can be repeated. */
+    void finish(List<StaleDocuments.Id> stale, String holder) {
+        GroupView lost = stored.view(shard);
+        if (LogEnd.positionOf(lost).isSameEntry(anchor.position())) {
+            return;
+        }
+        try (Sorter changes = new Sorter(SORTER_BYTES)) {
+            stale.forEach(id -> changes.add(new Version(id.key(), anchor.time(), 0, Version.Kind.DELETE, NO_BODY)));
+            append(lost, first.position(), anchor, changes.sorted(), holder);
+        }
+    }
+
+    /** Those of the lost seconds. A rebuild that was cancelled has taken them before, and this one takes them again. */
+    List<ArrivedRange> arrivedAfter(ClusterTime lostAfter) {
+        StoredRouting before = StoredRouting.of(healthy(Group.CONFIG_SHARD, lostAfter));
+        return ArrivedRange.allIn(healthy(Group.CONFIG_SHARD, first.time()), shard, lostAfter, before);
     }
 
     /** The documents of {@code group} that have been erased since {@code since}, as a bucket that was put back lacks their deletes. */
@@ -116,12 +129,12 @@ final class LogMend {
     }
 
     private void collect(GroupAt own, List<Erasure> erasures, ClusterTime lostAfter, Sorter changes) {
-        GroupAt config = healthy(Group.CONFIG_SHARD, anchor.time());
+        GroupAt config = healthy(Group.CONFIG_SHARD, first.time());
         requireNothingUnderWay(own, config);
         StoredRouting before = StoredRouting.of(healthy(Group.CONFIG_SHARD, own.time()));
         StoredRouting now = StoredRouting.of(config);
         Map<UUID, CatalogEntry> today = new MissedDefinitions(
-                        shard, before, now, catalogsAt(own.time()), catalogsAt(anchor.time()))
+                        shard, before, now, catalogsAt(own.time()), catalogsAt(first.time()))
                 .applyTo(own.catalog());
 
         own.catalog().stream()
@@ -136,11 +149,11 @@ final class LogMend {
         }
         erasedIn(own, erasures, lostAfter).forEach(key -> changes.add(version(key, Version.Kind.DELETE, NO_BODY)));
 
-        for (ArrivedRange range : ArrivedRange.allIn(config, shard, own.time(), before)) {
+        for (ArrivedRange range : arrivedAfter(lostAfter)) {
             CatalogEntry entry = today.get(range.collection());
             CollectionAt.Sharding sharding = now.collections().get(range.collection());
             if (entry != null && sharding != null) {
-                takeFromDonor(own, range, ShardKey.of(sharding.key()), erasedFrom(entry, erasures, lostAfter), changes);
+                takeFromDonor(range, sharding.key(), erasedFrom(entry, erasures, lostAfter), changes);
             }
         }
     }
@@ -160,40 +173,23 @@ final class LogMend {
                 .toList();
     }
 
-    /** What the shard had been sent of the range so far is out of date. */
-    private void takeFromDonor(GroupAt own, ArrivedRange range, ShardKey key, ErasedDocuments erased, Sorter changes) {
-        Consumer<Version> add = version -> {
-            synchronized (changes) {
-                changes.add(version);
-            }
-        };
-        visitRange(own, range, key, copy -> add.accept(version(copy.key(), Version.Kind.DELETE, NO_BODY)));
-        visitRange(healthy(range.donor(), range.at()), range, key, document -> {
+    private void takeFromDonor(ArrivedRange range, BsonDocument shardKey, ErasedDocuments erased, Sorter changes) {
+        donors.visit(range, shardKey, document -> {
             if (!erased.contains(document.key())) {
-                add.accept(version(document.key(), Version.Kind.INSERT, document.bytes()));
+                synchronized (changes) {
+                    changes.add(version(document.key(), Version.Kind.DELETE, NO_BODY));
+                    changes.add(version(document.key(), Version.Kind.INSERT, document.bytes()));
+                }
             }
         });
     }
 
-    /** The store is in order of id, so this reads the group's whole collection. */
-    private static void visitRange(GroupAt group, ArrivedRange range, ShardKey key, Consumer<Folded> visitor) {
-        Predicate<byte[]> inRange = range.keys();
-        KeyRange whole = KeyRange.of(range.collection());
-        Parallel.forEach(PIECES_AT_ONCE, whole.cutAt(group.splitPoints(whole, PIECE_BYTES)), piece -> {
-            try (Cursor<Folded> documents = group.documents(piece)) {
-                documents
-                        .filter(each -> inRange.test(key.ofDocument(each.bytes())))
-                        .forEachRemaining(visitor);
-            }
-        });
-    }
-
-    private void append(GroupView lost, LogPosition last, Cursor<Version> changes, String holder) {
+    private void append(GroupView lost, LogPosition last, Anchor to, Cursor<Version> changes, String holder) {
         // The shard's next holder finds this token in its way, and claims a higher one.
         ChainWriter<LogState, RunRef> chain =
                 archive.log(lost.group().id()).takeOver(lost.logTail().token() + 1, holder);
         LogState state = chain.state();
-        if (!last.equals(state.position())) {
+        if (state.position() == null || !last.isSameEntry(state.position())) {
             throw hasMoved();
         }
         List<RunRef> runs = new ArrayList<>();
@@ -202,16 +198,16 @@ final class LogMend {
         }
 
         Epoch open = state.openEpoch().orElseThrow();
-        Epoch longer = new Epoch(open.number(), open.start(), anchor.time(), open.shards(), null);
+        Epoch longer = new Epoch(open.number(), open.start(), to.time(), open.shards(), null);
         chain.commitLast(
-                state.with(longer, anchor.position(), RunRef.storedBytes(runs)).withMetadataChanged(anchor.time()),
+                state.with(longer, to.position(), RunRef.storedBytes(runs)).withMetadataChanged(to.time()),
                 runs,
                 runs.stream().map(RunRef::object).toList());
     }
 
     /** A document's insert comes after its delete. */
     private Version version(Key key, Version.Kind kind, byte[] body) {
-        return new Version(key, anchor.time(), kind == Version.Kind.DELETE ? 0 : 1, kind, body);
+        return new Version(key, first.time(), kind == Version.Kind.DELETE ? 0 : 1, kind, body);
     }
 
     private Function<String, Map<UUID, CatalogEntry>> catalogsAt(ClusterTime time) {
@@ -221,7 +217,7 @@ final class LogMend {
     }
 
     private GroupAt healthy(String peer, ClusterTime time) {
-        awaitLog.accept(peer);
+        donors.awaitLog().accept(peer, first.time());
         return stored.at(peer, time);
     }
 

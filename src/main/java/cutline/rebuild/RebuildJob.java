@@ -115,7 +115,7 @@ public final class RebuildJob implements Job {
         }
 
         List<String> late = members.awaitOpen(agent.cluster().connector(), state);
-        askForSecondFold(Objects.requireNonNull(state.anchor()));
+        askForSecondFold();
         List<String> remarks = new ArrayList<>(state.remarks());
         if (!late.isEmpty()) {
             remarks.add(Units.some(late) + " took no files, and will join by an initial sync.");
@@ -126,13 +126,17 @@ public final class RebuildJob implements Job {
     }
 
     /** Members share what they build, so one wrong bit could have reached them all. */
-    private void askForSecondFold(Anchor anchor) {
-        Group shard = rows.plan().value().orElseThrow().shard();
+    private void askForSecondFold() {
+        SeedPlan plan = rows.plan().value().orElseThrow();
         rows.built()
                 .value()
                 .ifPresent(built -> new BuildChecks(agent.control())
                         .begin(
-                                new BuildCheck(operation.id(), shard, anchor.time(), anchor.time()),
+                                new BuildCheck(
+                                        operation.id(),
+                                        plan.shard(),
+                                        plan.built(),
+                                        plan.anchor().time()),
                                 built.collections()));
     }
 
@@ -189,29 +193,32 @@ public final class RebuildJob implements Job {
 
         ClusterTime now = groups.fromEach((_, primary) -> List.of(primary.awaitMajority())).stream()
                 .reduce(ClusterTime.MIN, ClusterTime::max);
-        return Anchor.after(LogEnd.positionOf(lost.stored()), now);
+        return Anchor.after(LogEnd.positionOf(lost.stored()), now).next();
     }
 
     private void build(HeldLease lease, HealthyGroups groups, SeedWatch members, Anchor anchor) {
         LogEnd end = logEnd();
-        SeedPlan plan = rows.plan().fix(() -> {
-            lease.note("bringing its log up to today's routing");
-            LogMend mend = new LogMend(
-                    agent.control(), archive(), request.shard(), anchor, peer -> awaitLog(lease, peer, anchor));
-            FreshView.retrying(() -> {
-                mend.run(lease.holder().name());
-                return true;
-            });
-            return plan(groups, anchor);
-        });
+        agent.control()
+                .operations()
+                .publishCut(operation.id(), anchor.previous().time());
+        Donors donors =
+                new Donors(groups, stored(), anchor.previous().time(), (peer, time) -> awaitLog(lease, peer, time));
+        LogMend mend = new LogMend(agent.control(), archive(), request.shard(), anchor, donors);
+        SeedPlan plan = rows.plan()
+                .fix(() -> FreshView.retrying(() -> {
+                    lease.note("bringing its log up to today's routing");
+                    mend.begin(lease.holder().name());
+                    return plan(groups, anchor, mend.arrivedAfter(end.read()));
+                }));
 
         lease.note("listing the torn transactions");
         List<TornTransaction> torn = rows.torn()
                 .fix(() -> new RebuildRows.Torn(
                         new TornTransactions(groups, stored(), request.shard(), end).list(anchor.time())))
                 .transactions();
-        rows.lastWrites().fix(() -> FreshView.retrying(() -> lastWrites(end, anchor, torn)));
+        rows.lastWrites().fix(() -> FreshView.retrying(() -> lastWrites(end, plan.arrived(), torn)));
         members.awaitReady(advance(UnaryOperator.identity()), () -> advance(UnaryOperator.identity()));
+        mend.finish(rows.stale().value().orElseThrow().ids(), lease.holder().name());
 
         GroupAt built = stored().at(request.shard(), plan.anchor().time());
         List<String> excluded = Rebuilds.excludedIn(built);
@@ -221,18 +228,19 @@ public final class RebuildJob implements Job {
         }
     }
 
-    private SeedPlan plan(HealthyGroups groups, Anchor anchor) {
+    private SeedPlan plan(HealthyGroups groups, Anchor anchor, List<ArrivedRange> arrived) {
         Group shard = stored().view(request.shard()).group();
         BsonDocument listed = groups.config()
                 .find(Server.CONFIG, "shards", Fields.of("_id", shard.shard()))
                 .getFirst();
         int version = listed.getNumber("replSetConfigVersion", new BsonInt32(0)).intValue() + CONFIG_VERSIONS_SKIPPED;
         BsonDocument replicaSet = anchor.replicaSet(shard, rows.state().hosts(), version);
-        return new SeedPlan(store, List.of(agent.group(), shard), anchor, replicaSet, groups.tablesFor(shard.shard()));
+        return new SeedPlan(
+                store, List.of(agent.group(), shard), anchor, replicaSet, groups.tablesFor(shard.shard()), arrived);
     }
 
     /** A torn transaction counts as committed, or its client would run it again. A migration takes its sessions along. */
-    private RebuildRows.LastWrites lastWrites(LogEnd end, Anchor anchor, List<TornTransaction> torn) {
+    private RebuildRows.LastWrites lastWrites(LogEnd end, List<ArrivedRange> arrived, List<TornTransaction> torn) {
         Map<BsonDocument, LoggedSessions.LastWrite> newest = new HashMap<>();
         Consumer<LoggedSessions.LastWrite> add =
                 write -> newest.merge(write.session(), write, LoggedSessions.LastWrite::orLater);
@@ -245,16 +253,14 @@ public final class RebuildJob implements Job {
         torn.forEach(each ->
                 LoggedSessions.LastWrite.of(each.session(), each.number(), true).ifPresent(add));
 
-        GroupAt config = stored().at(Group.CONFIG_SHARD, anchor.time());
-        StoredRouting before = StoredRouting.of(stored().at(Group.CONFIG_SHARD, end.read()));
-        for (ArrivedRange range : ArrivedRange.allIn(config, request.shard(), end.read(), before)) {
+        for (ArrivedRange range : arrived) {
             stored().notes(range.donor(), LoggedSessions.range(since), since, new MigratedSessions(range.at(), add));
         }
         return new RebuildRows.LastWrites(List.copyOf(newest.values()));
     }
 
-    private void awaitLog(HeldLease lease, String peer, Anchor anchor) {
-        await(lease, "the log of " + peer, () -> !stored().view(peer).log().isBehind(anchor.time()));
+    private void awaitLog(HeldLease lease, String peer, ClusterTime time) {
+        await(lease, "the log of " + peer, () -> !stored().view(peer).log().isBehind(time));
     }
 
     private void await(HeldLease lease, String what, BooleanSupplier condition) {

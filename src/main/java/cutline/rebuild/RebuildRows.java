@@ -46,6 +46,10 @@ public record RebuildRows(Control control, String operation) {
         return new LargeRow<>(control.table().forDocuments(), id("sessions"), LastWrites.class);
     }
 
+    public LargeRow<StaleDocuments> stale() {
+        return new LargeRow<>(control.table().forDocuments(), id("stale"), StaleDocuments.class);
+    }
+
     public LargeRow<Torn> torn() {
         return new LargeRow<>(control.table().forDocuments(), id("torn"), Torn.class);
     }

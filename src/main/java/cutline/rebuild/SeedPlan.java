@@ -1,6 +1,7 @@
 package cutline.rebuild;
 
 import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,13 @@ public record SeedPlan(
         List<Group> groups,
         Anchor anchor,
         BsonDocument replicaSet,
-        Map<String, List<BsonDocument>> copied) {
+        Map<String, List<BsonDocument>> copied,
+        List<ArrivedRange> arrived) {
+    /** The time of the mended log that the members build. */
+    public ClusterTime built() {
+        return anchor.previous().time();
+    }
+
     public Group shard() {
         return groups.getLast();
     }

@@ -59,7 +59,7 @@ public final class StoredGroups {
         return new GroupAt(reader, lost.sources(base, last));
     }
 
-    /** Visits the {@link cutline.oplog.LogNotes} in {@code range} that the shard logged after {@code after}. */
+    /** Visits the changes or {@link cutline.oplog.LogNotes} in {@code range} that the shard logged after {@code after}, and perhaps some before. */
     void notes(String shard, KeyRange range, ClusterTime after, Consumer<Version> visitor) {
         GroupView view = view(shard);
         try (Cursor<Version> notes =

@@ -2,18 +2,27 @@ package cutline.rebuild;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.mongodb.ConnectionString;
 import com.mongodb.ReadPreference;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoDatabase;
+import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.cli.ExitStatus;
+import cutline.control.BuildChecks;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
+import cutline.mongo.Cluster;
+import cutline.past.FillSums;
+import cutline.store.ObjectStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,6 +85,10 @@ class RebuildFaultsIT {
         Document result = site.cli().json("wait", id);
         assertThat(result.getString("reason")).contains(members.getLast().address() + " took no files");
         assertThat(result.getList("torn", Document.class)).isEmpty();
+        assertThat(site.cli().json("explain", id).getList("phases", Document.class))
+                .map(phase -> phase.getString("name"))
+                .contains("building", "restarting");
+        aSecondFoldIsDueAndAgrees(site, id);
         site.startEmpty(members.getLast());
         site.lost().awaitHealthy();
         Await.until(
@@ -89,6 +102,22 @@ class RebuildFaultsIT {
             Await.until("the seed to be deleted", () -> Files.notExists(seedFolder(member)));
         }
         site.requireHistoryGoesOn();
+    }
+
+    /** The agents would begin theirs after a minute. */
+    private static void aSecondFoldIsDueAndAgrees(Disaster site, String id) {
+        try (Cluster cluster =
+                        Cluster.connect(new ConnectionString(site.cluster().uri()));
+                ObjectStore store = cutline.store.server.LocalStore.connect(
+                        site.sandbox().store().endpoint(), LocalStore.PREFIX)) {
+            RebuildRows rows = new RebuildRows(cluster.control(), id);
+            BuildChecks checks = new BuildChecks(cluster.control());
+            List<BuildChecks.Built> built = rows.built().value().orElseThrow().collections();
+            assertThat(checks.openOf(rows.plan().value().orElseThrow().shard())).hasSize(1);
+            assertThat(FillSums.fold(Lists.transform(built, BuildChecks.Built::fill), new Archive(store), 1)
+                            .values())
+                    .containsExactly(Iterables.getOnlyElement(built).sum());
+        }
     }
 
     private static Path seedFolder(Node member) {

@@ -12,6 +12,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.cli.ExitStatus;
 import cutline.control.DirtySpans;
@@ -28,8 +29,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +50,7 @@ class RebuildIT {
     private static final int ON_SECOND = 1100;
     private static final int ON_LOST = 2100;
     private static final int ALL = 3000;
+    private static final int READINGS = 50;
     private static final String REFUSE_COMMITS =
             "{failCommands: ['commitTransaction'], failInternalCommands: true, errorCode: 6}";
     private static final List<String> ODD = List.of("plain", "even", "capped", "series", "clustered", "collated");
@@ -61,10 +65,25 @@ class RebuildIT {
     @BeforeAll
     static void fill() {
         site = Disaster.in(LAB, ClusterSpec.sharded(3).members(1));
-        List.of("shop.legs", "shop.in", "shop.out", "shop.orphans", "shop.dropped", "shop.renamed", "depot.parts")
+        List.of(
+                        "shop.legs",
+                        "shop.in",
+                        "shop.out",
+                        "shop.orphans",
+                        "shop.dropped",
+                        "shop.renamed",
+                        "depot.parts",
+                        "shop.back")
                 .forEach(site::spread);
         site.collection("shop.legs").createIndex(new Document("tags", 1));
         site.move("shop.orphans", ON_LOST, site.shard(0));
+        site.admin(
+                "{enableSharding: 'annex', primaryShard: '%s'}", site.shard(0).name());
+        site.admin("{shardCollection: 'annex.readings', key: {k: 1}, timeseries: {timeField: 'at', metaField: 'k'}}");
+        site.collection("annex.readings")
+                .insertMany(IntStream.range(0, READINGS)
+                        .mapToObj(k -> new Document("k", k % 5).append("at", Instant.now()))
+                        .toList());
         createOddCollections();
         if (Disaster.VERSION.startsWith("7.")) {
             site.collection("depot.capped").drop(); // The judge could not read it at a snapshot.
@@ -101,7 +120,9 @@ class RebuildIT {
         aShardThatIsAliveIsRefused();
         theOthersAreFreedWithNoNewMember();
         aRestoreInItsLostSecondsIsRefused();
+        List<CompletableFuture<Document>> waiting = sendCommandsThatWaitForIt();
         routersGetErrorsUntilItOpensAndTheResultListsWhatIsTorn();
+        waiting.forEach(CompletableFuture::join);
         itHasWhatItLoggedAndWhatTheOthersRemember();
         aRetryDoesNotApplyTwice();
         itTakesPartInMigrationsAndTheHistoryGoesOn();
@@ -150,6 +171,18 @@ class RebuildIT {
         site.move("shop.in", ON_FIRST, site.lost());
         site.collection("shop.out").insertOne(new Document("_id", "moved out").append("k", ON_LOST));
         site.move("shop.out", ON_LOST, site.shard(0));
+        String moveAndDelete = "{moveChunk: 'shop.back', find: {k: %d}, to: '%s', _waitForDelete: true}";
+        site.cluster()
+                .admin(Document.parse(
+                        moveAndDelete.formatted(ON_LOST, site.shard(1).name())));
+        site.collection("shop.back").deleteOne(Filters.eq("k", ON_LOST));
+        site.collection("shop.back").updateOne(Filters.eq("k", ON_LOST + 1), Updates.set("changed", true));
+        site.cluster()
+                .admin(Document.parse(
+                        moveAndDelete.formatted(ON_LOST, site.lost().name())));
+        site.admin(
+                "{moveChunk: 'annex.system.buckets.readings', find: {meta: 1}, to: '%s'}",
+                site.lost().name());
         site.collection("shop.legs").createIndex(new Document("late", 1));
         site.admin("{shardCollection: 'shop.late', key: {_id: 'hashed'}}");
         site.collection("shop.dropped").drop();
@@ -198,6 +231,22 @@ class RebuildIT {
 
             spans.abandon("switched", inLostSeconds.next());
         }
+    }
+
+    private static List<CompletableFuture<Document>> sendCommandsThatWaitForIt() {
+        Stream<Supplier<Document>> commands = Stream.of(
+                () -> site.admin("{shardCollection: 'annex.hashed', key: {_id: 'hashed'}}"),
+                () -> site.cluster()
+                        .client()
+                        .getDatabase("shop")
+                        .runCommand(Document.parse("{collMod: 'in', validator: {k: {$gte: 0}}}")));
+        List<CompletableFuture<Document>> sent = commands.map(
+                        each -> CompletableFuture.supplyAsync(each, Thread::startVirtualThread))
+                .toList();
+        Await.until(
+                "both to wait",
+                () -> Disaster.count(site.shard(0).primary(), "system.sharding_ddl_coordinators", "{}") == 2);
+        return sent;
     }
 
     private static void routersGetErrorsUntilItOpensAndTheResultListsWhatIsTorn() {
@@ -254,6 +303,10 @@ class RebuildIT {
                         ALL + 1,
                         "shop.out",
                         ALL + 1,
+                        "annex.readings",
+                        READINGS,
+                        "shop.back",
+                        ALL - 1,
                         "shop.named",
                         ALL,
                         "depot.parts",
@@ -266,6 +319,8 @@ class RebuildIT {
                                 site.collection(namespace).countDocuments())
                         .as(namespace)
                         .isEqualTo(documents.longValue()));
+        assertThat(site.collection("shop.back").countDocuments(Filters.exists("changed")))
+                .isOne();
         site.requireConsistentMetadata();
 
         // It has only its present, which must not pass for an earlier time.

@@ -56,9 +56,7 @@ public record SeedTables(Endpoint server) {
     public void write(CatalogEntry table, List<BsonDocument> documents) {
         Name name = new Name(table.db(), table.name());
         apply(List.of(Creation.replayed(name, table.uuid(), table.options(), table.indexes())));
-        for (List<BsonDocument> some : Lists.partition(documents, DOCUMENTS_AT_ONCE)) {
-            apply(Lists.transform(some, document -> FencedEdit.insert(name, document)));
-        }
+        applyAll(Lists.transform(documents, document -> FencedEdit.insert(name, document)));
         List<BsonDocument> indexes =
                 table.indexes().stream().filter(Indexes::isSecondary).toList();
         new Indexes(server, name, table.uuid()).build(indexes);
@@ -90,6 +88,10 @@ public record SeedTables(Endpoint server) {
 
     private void insert(String table, BsonDocument document) {
         server.configureOnce(LOCAL, Fields.of("insert", table, "documents", List.of(document)));
+    }
+
+    void applyAll(List<BsonDocument> entries) {
+        Lists.partition(entries, DOCUMENTS_AT_ONCE).forEach(this::apply);
     }
 
     private void apply(List<BsonDocument> entries) {

@@ -16,6 +16,7 @@ import cutline.local.ScratchFolder;
 import cutline.local.StepProgress;
 import cutline.local.StoredPast;
 import cutline.mongo.Endpoint;
+import cutline.mongo.Failovers;
 import cutline.mongo.Server;
 import cutline.oplog.LoggedSessions;
 import cutline.oplog.Namespaces;
@@ -24,9 +25,12 @@ import cutline.past.CollectionAt;
 import cutline.past.FeatureVersions;
 import cutline.past.GroupAt;
 import cutline.past.Name;
+import cutline.rebuild.RebuildRows;
 import cutline.rebuild.SeedPlan;
+import cutline.rebuild.StaleDocuments;
 import cutline.rebuild.StoredGroups;
 import cutline.rebuild.StoredRouting;
+import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
 import cutline.run.KeyRange;
 import cutline.standby.promotion.OrphanRanges;
@@ -35,17 +39,20 @@ import cutline.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.RawBsonDocument;
 
-/** Makes the data folder of one member of a lost shard: just what the shard's mended log holds at the anchor. */
+/** Makes the data folder of one member of a lost shard: just what the shard's mended log holds. */
 final class ShardSeed {
     private static final String VIEWS = "system.views";
     private static final BsonDocument TRANSACTIONS_INDEX = BsonDocument.parse("""
@@ -96,6 +103,7 @@ final class ShardSeed {
             progress.update("making the shard's own tables", 0, 0);
             Hosts hosts = server.hosts();
             Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, each -> each.completeAsStored(hosts));
+            deleteStale(hosts.leading(), data, routing, sharing.rows());
             writeOwnTables(hosts.leading(), catalog, routing, lastWrites.get());
             server.stop();
             folder.keep(server.dataFolder(), sharing.readsAllBack() ? List.of() : restore.swapped());
@@ -119,6 +127,19 @@ final class ShardSeed {
                         .orElseThrow());
         server.run(Server.ADMIN, Fields.of("setFeatureCompatibilityVersion", version, "confirm", true));
         catalog.stream().filter(entry -> entry.name().equals(VIEWS)).forEach(views -> copy(server, views));
+    }
+
+    /** The leader gives the log the same deletes. */
+    private void deleteStale(Endpoint server, List<CatalogEntry> catalog, StoredRouting routing, RebuildRows rows) {
+        StaleDocuments stale = Failovers.outlast(() -> rows.stale()
+                .fix(() -> FreshView.retrying(
+                        () -> StaleDocuments.on(server, plan, new StoredGroups(new Archive(store)), routing))));
+        Map<UUID, Name> names = catalog.stream()
+                .collect(Collectors.toMap(CatalogEntry::uuid, entry -> new Name(entry.db(), entry.name())));
+        new SeedTables(server)
+                .applyAll(Lists.transform(
+                        stale.ids(),
+                        each -> FencedEdit.delete(Objects.requireNonNull(names.get(each.collection())), each.id())));
     }
 
     private void writeOwnTables(
@@ -194,6 +215,6 @@ final class ShardSeed {
     }
 
     private ClusterTime time() {
-        return plan.anchor().time();
+        return plan.built();
     }
 }

@@ -5,7 +5,6 @@ import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
-import cutline.fold.Definitions;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
@@ -20,8 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonDocument;
-import org.bson.BsonMaxKey;
-import org.bson.BsonMinKey;
 
 /** Hands the server's range deleter each range that a shard has documents in and does not own, as its source's had it. */
 public record OrphanRanges(Endpoint primary, String shard, ClusterTime time) {
@@ -30,9 +27,7 @@ public record OrphanRanges(Endpoint primary, String shard, ClusterTime time) {
 
     /** {@code source} is what {@code sharding} calls this shard. */
     public List<BsonDocument> tasksFor(CatalogEntry copy, CollectionAt.Sharding sharding, String source) {
-        Optional<BsonDocument> index = copy.indexes().stream()
-                .filter(spec -> servesKey(spec, sharding.key()))
-                .findFirst();
+        Optional<ShardKeyIndex> index = ShardKeyIndex.of(copy, sharding.key());
         List<CollectionAt.Chunk> foreign =
                 sharding.chunks().placed(owner -> owner.equals(source) ? owner : ELSEWHERE).stream()
                         .filter(range -> range.shard().equals(ELSEWHERE))
@@ -63,50 +58,10 @@ public record OrphanRanges(Endpoint primary, String shard, ClusterTime time) {
         }
     }
 
-    /** Whether the index has every document, in the order of the shard key. */
-    private static boolean servesKey(BsonDocument spec, BsonDocument key) {
-        BsonDocument start = new BsonDocument();
-        spec.getDocument("key").entrySet().stream()
-                .limit(key.size())
-                .forEach(field -> start.put(field.getKey(), field.getValue()));
-        return Definitions.sameValue(start, key)
-                && spec.getDocument("key").entrySet().stream()
-                        .skip(key.size())
-                        .allMatch(field ->
-                                field.getValue().isNumber() && !field.getKey().endsWith("$**"))
-                && !Fields.flag(spec, "sparse", false)
-                && !Fields.flag(spec, "hidden", false)
-                && !spec.containsKey("partialFilterExpression")
-                && !spec.containsKey("collation");
-    }
-
-    private boolean holdsAny(CatalogEntry copy, BsonDocument index, CollectionAt.Chunk range) {
-        BsonDocument find = Fields.of(
-                "find",
-                copy.name(),
-                "collectionUUID",
-                copy.uuid(),
-                "hint",
-                CatalogEntry.indexName(index),
-                "min",
-                bound(range.min(), index),
-                "max",
-                bound(range.max(), index));
-        find.putAll(Fields.of("collation", Fields.of("locale", "simple"), "returnKey", true, "limit", 1));
+    private boolean holdsAny(CatalogEntry copy, ShardKeyIndex index, CollectionAt.Chunk range) {
+        BsonDocument find = index.find(range.min(), range.max());
+        find.putAll(Fields.of("returnKey", true, "limit", 1));
         return !primary.all(copy.db(), find).isEmpty();
-    }
-
-    private static BsonDocument bound(BsonDocument ofRange, BsonDocument index) {
-        BsonDocument bound = new BsonDocument();
-        index.getDocument("key")
-                .forEach((field, order) -> bound.put(
-                        field,
-                        ofRange.get(
-                                field,
-                                order.isNumber() && order.asNumber().doubleValue() < 0
-                                        ? new BsonMaxKey()
-                                        : new BsonMinKey())));
-        return bound;
     }
 
     private BsonDocument task(CatalogEntry copy, BsonDocument key, CollectionAt.Chunk range) {

@@ -125,14 +125,21 @@ public final class Rig implements AutoCloseable {
     }
 
     void startAgent(Node member) {
+        sandbox.startAgent(member, agentOf(member));
+    }
+
+    /** An empty member cannot tell its agent where the cluster is. */
+    void startAgentForRebuild(Node member) {
         sandbox.startAgent(
                 member,
-                AgentSpec.of(member.uri() + cable(member).uriOptions())
+                agentOf(member)
                         .withArguments(
-                                "--listen",
-                                "off",
                                 "--cluster",
                                 sandbox.cluster().uri() + cable(member).uriOptions()));
+    }
+
+    private AgentSpec agentOf(Node member) {
+        return AgentSpec.of(member.uri() + cable(member).uriOptions()).withArguments("--listen", "off");
     }
 
     /** Whether its last start met the lock of an agent that was looking at its files. A service manager tries again. */

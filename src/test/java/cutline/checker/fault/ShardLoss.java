@@ -25,7 +25,9 @@ public record ShardLoss(Rig rig, Nemesis nemesis, ReplicaSet shard, History hist
     public void around(Dice dice, Runnable whileLost, Runnable rebuild) {
         nemesis.alone("LOSE_SHARD", true, () -> {
             boolean agentsSurvive = dice.oneIn(3);
-            if (!agentsSurvive) {
+            if (agentsSurvive) {
+                shard.members().forEach(rig::startAgentForRebuild);
+            } else {
                 shard.members().forEach(member -> rig.sandbox().agent(member).kill());
             }
             sleepUninterruptibly(dice.seconds(0, LONGEST_UNLOGGED_S));
@@ -35,7 +37,9 @@ public record ShardLoss(Rig rig, Nemesis nemesis, ReplicaSet shard, History hist
             whileLost.run();
 
             shard.members().forEach(Node::start);
-            shard.members().forEach(member -> rig.sandbox().agent(member).start());
+            if (!agentsSurvive) {
+                shard.members().forEach(rig::startAgentForRebuild);
+            }
             Dice own = dice.split();
             CompletableFuture<Void> rebuilt = CompletableFuture.runAsync(rebuild, Thread::startVirtualThread);
             Node member = own.pick(shard.members());
