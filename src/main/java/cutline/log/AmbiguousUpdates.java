@@ -49,6 +49,7 @@ import org.slf4j.LoggerFactory;
  * Stores the primary's document in place of a diff that {@linkplain cutline.bson.Diff#isAmbiguous does not say} what it left.
  * Finding those takes a look at each updated document, so each round of them gets only so much time, or the log would fall behind. No
  * answer rests on it: where it has not been done, the fold refuses the document, and the log's state says that it is {@link Unexamined}.
+ * A slice with a flood of them spares the member the look at {@link RegularCollections}, and says the same.
  */
 final class AmbiguousUpdates implements DiffListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AmbiguousUpdates.class);
@@ -56,11 +57,16 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
     private static final int LONGEST_ID_BYTES = 1024;
     private static final Duration TIME_FOR_A_ROUND = Duration.ofSeconds(2);
 
+    /** To look at fewer costs less than the search that a note causes in each backup and self-check. */
+    static final int UPDATES_IN_A_FLOOD = 2000;
+
     private final Supplier<Server> member;
     private final Supplier<Server> primary;
+    private final RegularCollections regular;
     private final Duration timeForARound;
     private final NotedUpdates noted = new NotedUpdates();
-    private final Map<UUID, Unexamined> ofLongIds = new HashMap<>();
+    private final Map<UUID, Unexamined> passedOver = new HashMap<>();
+    private int updatesInSlice;
 
     /** More rounds at once would slow the member, and each other past their time. */
     private final Semaphore turns = new Semaphore(2, true);
@@ -70,15 +76,21 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
     /** @param member one that has applied every entry read so far */
-    AmbiguousUpdates(Supplier<Server> member, Supplier<Server> primary) {
-        this(member, primary, TIME_FOR_A_ROUND);
+    AmbiguousUpdates(Supplier<Server> member, Supplier<Server> primary, RegularCollections regular) {
+        this(member, primary, regular, TIME_FOR_A_ROUND);
     }
 
     /** @param timeForARound for finding the documents, and as much again for fetching them */
-    AmbiguousUpdates(Supplier<Server> member, Supplier<Server> primary, Duration timeForARound) {
+    AmbiguousUpdates(Supplier<Server> member, Supplier<Server> primary, RegularCollections regular, Duration timeForARound) {
+        this.regular = regular;
         this.member = member;
         this.primary = primary;
         this.timeForARound = timeForARound;
+    }
+
+    /** Takes each version that is stored, before any diff that follows it. */
+    void accept(Version stored) {
+        regular.accept(stored);
     }
 
     @Override
@@ -92,8 +104,9 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
         if (!Namespaces.isUserDatabase(db) || namespace.startsWith(Namespaces.BUCKETS_PREFIX, dot + 1)) {
             return;
         }
-        if (target.length() > LONGEST_ID_BYTES) {
-            passOver(diff, ofLongIds);
+        updatesInSlice++;
+        if (target.length() > LONGEST_ID_BYTES || (isFlooded() && regular.contains(diff.key().collection(), Duration.ZERO))) {
+            passOver(diff, passedOver);
         } else {
             noted.add(new Update(diff.key(), diff.time(), db, Ids.only(target), Irregularity.deletesField(changes)));
         }
@@ -110,17 +123,23 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
      * @param unexamined is filled, by collection, as those are read
      */
     UnaryOperator<Cursor<Version>> endSlice(Map<UUID, Unexamined> unexamined) {
-        unexamined.putAll(ofLongIds);
-        ofLongIds.clear();
+        unexamined.putAll(passedOver);
+        passedOver.clear();
+        boolean flooded = isFlooded();
+        updatesInSlice = 0;
         if (noted.isEmpty()) {
             return UnaryOperator.identity();
         }
         Server source = member.get();
         Cursor<NavigableMap<Key, Update>> rounds = noted.takeRounds();
-        return sorted -> Cursor.until(new Resolution(sorted, rounds, source, unexamined)::next, () -> {
+        return sorted -> Cursor.until(new Resolution(sorted, rounds, source, flooded, unexamined)::next, () -> {
             rounds.close();
             sorted.close();
         });
+    }
+
+    private boolean isFlooded() {
+        return updatesInSlice > UPDATES_IN_A_FLOOD;
     }
 
     private static void passOver(Version diff, Map<UUID, Unexamined> unexamined) {
@@ -138,6 +157,7 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
         private final PeekingIterator<Version> versions;
         private final Cursor<NavigableMap<Key, Update>> rounds;
         private final Server source;
+        private final boolean flooded;
         private final Map<UUID, Unexamined> unexamined;
         private final Stopwatch fetching = Stopwatch.createUnstarted();
         private NavigableMap<Key, Update> round = new TreeMap<>();
@@ -147,11 +167,13 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
                 Cursor<Version> sorted,
                 Cursor<NavigableMap<Key, Update>> rounds,
                 Server source,
+                boolean flooded,
                 Map<UUID, Unexamined> unexamined) {
             this.unexamined = unexamined;
             this.versions = Iterators.peekingIterator(sorted);
             this.rounds = rounds;
             this.source = source;
+            this.flooded = flooded;
         }
 
         @Nullable
@@ -179,7 +201,7 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
         private @Nullable Update updateOf(Key key) {
             while (round.ceilingKey(key) == null && rounds.hasNext()) {
                 round = rounds.next();
-                look = lookInTurn(round.values(), source);
+                look = flooded ? lookAtSuspects(round.values(), source) : lookInTurn(round.values(), source);
                 fetching.reset();
             }
             return round.get(key);
@@ -206,6 +228,17 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
 
     /** What the documents of a round were like before their updates. */
     private record Look(Set<Key> irregular, Set<Key> unseen) {}
+
+    /** These were noted before the flood showed, or before the store had answered. */
+    private Look lookAtSuspects(Collection<Update> updates, Server source) {
+        Stopwatch waited = Stopwatch.createStarted();
+        Map<Boolean, List<Update>> spared = updates.stream()
+                .collect(Collectors.partitioningBy(
+                        update -> regular.contains(update.key().collection(), timeForARound.minus(waited.elapsed()))));
+        Look look = lookInTurn(spared.getOrDefault(false, List.of()), source);
+        spared.getOrDefault(true, List.of()).forEach(update -> look.unseen().add(update.key()));
+        return look;
+    }
 
     private Look lookInTurn(Collection<Update> updates, Server source) {
         try {

@@ -253,7 +253,7 @@ public final class LogJob implements Job {
                         epoch,
                         resumeAt,
                         shards,
-                        new AmbiguousUpdates(tail::source, context.place()::primary),
+                        new AmbiguousUpdates(tail::source, context.place()::primary, RegularCollections.of(archive, context.group(), epoch)),
                         marks,
                         new KeptOutputs(
                                 excluded,

@@ -304,6 +304,7 @@ final class Slicer implements AutoCloseable {
             lastFill = version.time();
         }
         fills.accept(version);
+        ambiguous.accept(version);
         sorter.add(version);
         heldBytes += VERSION_OVERHEAD_BYTES + version.body().length;
         if (shards != null) {

@@ -43,30 +43,30 @@ final class EntryChanges {
             "setMultikeyMetadata");
 
     private final ClusterTime time;
-    private final DiffListener diffs;
     private final ExcludedCollections excluded;
     private List<Version> versions = new ArrayList<>();
     private List<Version> clientWrites = new ArrayList<>();
     private List<Entry> clientEntries = new ArrayList<>();
     private List<Key> excludedWrites = new ArrayList<>();
+    private List<EntryEffects.Update> updates = new ArrayList<>();
     private @Nullable String undo;
     private boolean writesMetadata;
     private long ordinal;
 
-    EntryChanges(ClusterTime time, DiffListener diffs, ExcludedCollections excluded) {
+    EntryChanges(ClusterTime time, ExcludedCollections excluded) {
         this.excluded = excluded;
-        this.diffs = diffs;
         this.time = time;
     }
 
     EntryEffects decode(Entry entry) {
         add(entry, false);
         EntryEffects effects =
-                new EntryEffects(versions, clientWrites, clientEntries, excludedWrites, undo, writesMetadata);
+                new EntryEffects(versions, clientWrites, clientEntries, excludedWrites, updates, undo, writesMetadata);
         versions = new ArrayList<>();
         clientWrites = new ArrayList<>();
         clientEntries = new ArrayList<>();
         excludedWrites = new ArrayList<>();
+        updates = new ArrayList<>();
         undo = null;
         writesMetadata = false;
         return effects;
@@ -158,7 +158,7 @@ final class EntryChanges {
             Version version = new Version(key, time, replayable ? Version.REPLAYABLE : ordinal++, Kind.DIFF, diff);
             versions.add(version);
             if (!entry.isOfTimeSeries()) {
-                diffs.accept(version, entry.namespace(), entry.target());
+                updates.add(new EntryEffects.Update(version, entry.namespace(), entry.target()));
             }
         }
     }

@@ -147,7 +147,7 @@ public final class OplogDecoder implements AutoCloseable {
 
     private void acceptWhole(Entry entry, Consumer<Version> out) {
         if (isNew(entry)) {
-            EntryEffects effects = decode(entry, diffs);
+            EntryEffects effects = decode(entry);
             emit(effects, true, out);
             if (notes != null) {
                 notes.noteSession(entry);
@@ -170,7 +170,7 @@ public final class OplogDecoder implements AutoCloseable {
         }
         OpenTransaction transaction = transactionOf(entry);
         try {
-            decode(entry, DiffListener.NONE);
+            decode(entry);
         } catch (NotUnderstood e) {
             transaction.spoil(String.valueOf(e.getMessage()));
         }
@@ -216,7 +216,7 @@ public final class OplogDecoder implements AutoCloseable {
     }
 
     private void emit(String name, OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
-        EntryChanges changes = new EntryChanges(effective, diffs, excluded);
+        EntryChanges changes = new EntryChanges(effective, excluded);
         AtomicInteger entries = new AtomicInteger();
         transaction.forEachEntry(part -> {
             Entry entry = new Entry(RawDocument.of(part));
@@ -234,6 +234,7 @@ public final class OplogDecoder implements AutoCloseable {
             metadataWritten = metadataWritten.max(effects.versions().getLast().time());
         }
         effects.versions().forEach(out);
+        effects.updates().forEach(update -> diffs.accept(update.diff(), update.namespace(), update.target()));
         for (int i = 0; clientWrites != null && i < effects.clientWrites().size(); i++) {
             clientWrites.accept(ClientWrite.of(
                     effects.clientWrites().get(i), effects.clientEntries().get(i), !whole));
@@ -258,9 +259,9 @@ public final class OplogDecoder implements AutoCloseable {
         return started;
     }
 
-    private EntryEffects decode(Entry entry, DiffListener diffs) {
+    private EntryEffects decode(Entry entry) {
         try {
-            return new EntryChanges(entry.time(), diffs, excluded).decode(entry);
+            return new EntryChanges(entry.time(), excluded).decode(entry);
         } catch (IllegalArgumentException | BSONException e) {
             throw new NotUnderstood(entry.time(), String.valueOf(e.getMessage()));
         }

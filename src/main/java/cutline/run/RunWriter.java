@@ -76,6 +76,15 @@ public final class RunWriter {
         };
     }
 
+    /** Whether a run that takes it can still be {@linkplain RunRef#regular regular}. */
+    public static boolean isRegular(Version version, NameCheck names) {
+        return isRegular(version.key(), version.body(), 0, version.body().length, names);
+    }
+
+    private static boolean isRegular(Key key, byte[] body, int offset, int length, NameCheck names) {
+        return length == 0 || key.isMadeUp() || names.passes(body, offset, length);
+    }
+
     public void add(Version version) {
         add(version, version.body(), 0, version.body().length);
     }
@@ -104,7 +113,7 @@ public final class RunWriter {
         last = length < Block.TARGET_BYTES ? version : version.withoutBody();
         oldest = oldest.min(version.time());
         newest = newest.max(version.time());
-        regular = regular && (length == 0 || key.isMadeUp() || names.passes(body, offset, length));
+        regular = regular && isRegular(key, body, offset, length, names);
         versions++;
         rawBytes += length;
         size += key.bytes().length + length;

@@ -1,9 +1,5 @@
 package cutline.selfcheck;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Fill;
@@ -18,6 +14,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
 import cutline.fold.Unfoldable;
 import cutline.past.GroupAt;
+import cutline.past.IrregularKeys;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -56,7 +53,7 @@ final class AmbiguitySearch {
     private final Unexamined updates;
     private final RunReader reader;
     private final Sources sources;
-    private final RangeSet<Key> irregular = TreeRangeSet.create();
+    private final IrregularKeys irregular;
 
     /**
      * @param underEachName one collection, as it was at the first of those updates and at the end of the search
@@ -77,14 +74,10 @@ final class AmbiguitySearch {
         this.updates = updates;
         this.reader = new RunReader(archive.store());
         this.sources = view.sources(base, updates.through().max(base.time()));
+        this.irregular = new IrregularKeys(sources, updates.collection() == null ? KeyRange.ALL : KeyRange.of(updates.collection()));
     }
 
     List<Finding> run() {
-        sources.runs()
-                .filter(RunRef::mayHoldIrregularity)
-                .in(updates.collection() == null ? KeyRange.ALL : KeyRange.of(updates.collection()))
-                .forEach(run -> irregular.add(Range.closed(run.firstKey(), run.lastKey())));
-
         Stream<Finding> inDropped = dropsWorthALook().stream()
                 .flatMap(drop -> search(at(drop.time().previous()), drop.key().catalogued()::equals));
         return Stream.concat(search(new GroupAt(reader, sources), this::isNoted), inDropped)
@@ -99,14 +92,12 @@ final class AmbiguitySearch {
         List<CatalogEntry> collections = state.catalog().stream()
                 .filter(each -> wanted.test(each.uuid()) && !each.isExcluded() && !inAnotherStore.contains(each.uuid()))
                 .toList();
-        // The runs of a fill's source have other keys.
         collections.stream()
                 .map(CatalogEntry::uuid)
-                .filter(uuid -> filled.contains(uuid)
-                        && Iterables.any(state.runsFor(KeyRange.of(uuid)), RunRef::mayHoldIrregularity))
-                .forEach(uuid -> irregular.add(keysOf(uuid)));
+                .filter(filled::contains)
+                .forEach(uuid -> irregular.addSourcesOf(uuid, state));
         return collections.stream()
-                .filter(each -> irregular.intersects(keysOf(each.uuid())))
+                .filter(each -> irregular.reachInto(each.uuid()))
                 .flatMap(each -> findingIn(state, each).stream());
     }
 
@@ -124,7 +115,7 @@ final class AmbiguitySearch {
                         && change.time().isAfter(updates.from().max(base.time()))
                         && !change.time().isAfter(sources.time())
                         && isNoted(collection)
-                        && (filled.contains(collection) || irregular.intersects(keysOf(collection)))) {
+                        && (filled.contains(collection) || irregular.reachInto(collection))) {
                     drops.add(change);
                 }
             });
@@ -213,10 +204,5 @@ final class AmbiguitySearch {
 
     private GroupAt at(ClusterTime time) {
         return new GroupAt(reader, view.sources(base, time.max(base.time())));
-    }
-
-    private static Range<Key> keysOf(UUID collection) {
-        KeyRange range = KeyRange.of(collection);
-        return range.to() == null ? Range.atLeast(range.from()) : Range.closedOpen(range.from(), range.to());
     }
 }

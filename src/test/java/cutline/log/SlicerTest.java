@@ -30,6 +30,7 @@ import cutline.oplog.ExcludedNames;
 import cutline.oplog.Namespaces;
 import cutline.store.MemoryStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -204,7 +205,7 @@ class SlicerTest {
                 epoch,
                 end,
                 null,
-                new AmbiguousUpdates(() -> null, () -> null),
+                new AmbiguousUpdates(() -> null, () -> null, new RegularCollections(Optional::empty)),
                 new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY, Destinations.UNKNOWN),
                 new KeptOutputs(ExcludedNames.NONE, List.of(), (_, _, _) -> false),
                 new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY),

@@ -434,7 +434,7 @@ class TailIT {
     private Version.Kind lastOfUpdatesThrough(int lastId, UUID collection, ClusterTime time) {
         byte[] unset = RawDocument.of(BsonDocument.parse("{d: {a: false}}")).copy();
         List<Version> slice = new ArrayList<>();
-        try (AmbiguousUpdates ambiguous = new AmbiguousUpdates(() -> primary, () -> primary, Duration.ofMinutes(1))) {
+        try (AmbiguousUpdates ambiguous = new AmbiguousUpdates(() -> primary, () -> primary, new RegularCollections(Optional::empty), Duration.ofMinutes(1))) {
             for (int id = 0; id <= lastId; id++) {
                 RawDocument target = RawDocument.of(Fields.of("_id", id));
                 slice.add(new Version(Key.of(collection, SortKey.ofId(target)), time, id, Version.Kind.DIFF, unset));
