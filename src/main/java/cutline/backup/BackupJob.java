@@ -13,7 +13,6 @@ import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.control.Control;
-import cutline.control.CopySpeed;
 import cutline.control.DirtySpans;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
@@ -126,14 +125,10 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             boolean goesBack = onlyStartsLog && source.joinedAt(notBefore);
             // A copy that is to overrule the log must be of the present.
             Times sinceJoining = request.full() ? Times.BOTH : Times.AT_NOT_BEFORE;
-            Duration began = clock.uptime();
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond())
                             .serving(goesBack ? sinceJoining : Times.PRESENT),
                     heldLease);
-            if (request.bytesPerSecond() == 0 && heldLease.token() == 1) {
-                CopySpeed.note(heldLease.patientControl(), source.group(), base.rawBytes(), clock.since(began));
-            }
             source.requireRestorable(heldLease); // A copy can take hours.
             check(heldLease, () -> missingSince(base));
             Base earlier = goesBack

@@ -1,5 +1,8 @@
 package cutline.backup;
 
+import cutline.image.ClientWatch;
+import cutline.control.CopySpeed;
+import java.time.Duration;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -109,6 +112,17 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
 
     @Override
     public Base copy(ImageRequest request, HeldLease heldLease) {
+        Duration began = context.clock().uptime();
+        try (ClientWatch clients = request.givesWayToClients() ? ClientWatch.start(context, heldLease) : ClientWatch.none()) {
+            Base base = copy(request, heldLease, clients);
+            if (request.bytesPerSecond() == 0 && heldLease.token() == 1 && !clients.hasGivenWay()) {
+                CopySpeed.note(heldLease.patientControl(), group(), base.rawBytes(), context.clock().since(began));
+            }
+            return base;
+        }
+    }
+
+    private Base copy(ImageRequest request, HeldLease heldLease, ClientWatch clients) {
         while (true) {
             ExcludedNames excluded = archive.exclusions().read();
             boolean logLacksWrites = request.atNotBefore()
@@ -118,7 +132,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
                     context,
                     archive,
                     heldLease,
-                    request.excluding(excluded).serving(logLacksWrites ? Times.BOTH : request.times()));
+                    request.excluding(excluded).serving(logLacksWrites ? Times.BOTH : request.times()), clients);
             awaitLogged(base, heldLease);
             // The image is sound only if the log followed the same list while it was read.
             if (archive.exclusions().read().equals(excluded)) {

@@ -1,5 +1,6 @@
 package cutline.image;
 
+import java.util.function.LongSupplier;
 import cutline.base.Budget;
 import cutline.base.Clock;
 import cutline.job.HeldLease;
@@ -7,7 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
-/** How hard a copy works its member: within the operator's limit, and gently while the member lags. */
+/** How hard a copy works its member: within the operator's limit or a {@link ClientPace}, and gently while the member lags. */
 final class CopyRateLimit {
     static final int MOST_BATCH_BYTES = 1 << 20;
     static final long LAGGING_BYTES_PER_SECOND = 20_000_000;
@@ -25,6 +26,7 @@ final class CopyRateLimit {
     private static final Duration CATCH_UP = Duration.ofMillis(500);
 
     private final long limit;
+    private final LongSupplier forClients;
     private final Clock clock;
     private final UnaryOperator<Duration> lag;
     private Duration paidUntil;
@@ -33,7 +35,8 @@ final class CopyRateLimit {
     private Duration heldBack = Duration.ZERO;
 
     /** A limit of 0 is none. {@code lag} is told for how long in all its answers have slowed the copy. */
-    CopyRateLimit(long bytesPerSecond, Clock clock, UnaryOperator<Duration> lag) {
+    CopyRateLimit(long bytesPerSecond, LongSupplier forClients, Clock clock, UnaryOperator<Duration> lag) {
+        this.forClients = forClients;
         this.limit = bytesPerSecond == 0 ? Long.MAX_VALUE : bytesPerSecond;
         this.clock = clock;
         this.lag = lag;
@@ -77,7 +80,7 @@ final class CopyRateLimit {
             lagging = lag.apply(heldBack).compareTo(TOLERATED_LAG) > 0;
             lagChecked = clock.uptime();
         }
-        long rate = lagging ? Math.min(limit, LAGGING_BYTES_PER_SECOND) : limit;
+        long rate = Math.min(limit, lagging ? LAGGING_BYTES_PER_SECOND : forClients.getAsLong());
         Duration now = clock.uptime();
         if (paidUntil.compareTo(now.minus(CATCH_UP)) < 0) {
             paidUntil = now.minus(CATCH_UP);

@@ -6,7 +6,7 @@ import cutline.oplog.ExcludedNames;
 /**
  * @param epoch the log's open epoch; chunks committed in another do not count
  * @param notBefore no snapshot may be earlier; it is within the epoch, and this process has gossiped it
- * @param bytesPerSecond the limit on reading, or 0 for none
+ * @param bytesPerSecond the limit on reading, or 0 for as much as clients leave
  * @param times which the image must serve
  */
 public record ImageRequest(
@@ -29,6 +29,11 @@ public record ImageRequest(
 
     public boolean atNotBefore() {
         return times == Times.AT_NOT_BEFORE;
+    }
+
+    /** An operator's limit is the rate that they want, and the member's snapshots of an earlier time do not last. */
+    public boolean givesWayToClients() {
+        return bytesPerSecond == 0 && !atNotBefore();
     }
 
     public ImageRequest serving(Times wanted) {

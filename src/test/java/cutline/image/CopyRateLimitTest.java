@@ -13,6 +13,7 @@ class CopyRateLimitTest {
 
     private Duration uptime = Duration.ZERO;
     private Duration lag = Duration.ZERO;
+    private long forClients = Long.MAX_VALUE;
     private final Clock clock = new Clock() {
         @Override
         public Instant now() {
@@ -32,20 +33,29 @@ class CopyRateLimitTest {
 
     @Test
     void theLimitHoldsThoughReadsAndUploadsTakeTime() {
-        assertThat(timeToRead(new CopyRateLimit(10 * MB, clock, _ -> lag), 200))
+        assertThat(timeToRead(new CopyRateLimit(10 * MB, () -> forClients, clock, _ -> lag), 200))
                 .isBetween(Duration.ofMillis(19_900), Duration.ofMillis(20_400));
     }
 
     @Test
+    void itFollowsWhatClientsLeave() {
+        CopyRateLimit pace = new CopyRateLimit(0, () -> forClients, clock, _ -> lag);
+        forClients = 25 * MB;
+        assertThat(timeToRead(pace, 500)).isBetween(Duration.ofSeconds(19), Duration.ofSeconds(21));
+        forClients = 50 * MB;
+        assertThat(timeToRead(pace, 500)).isBetween(Duration.ofSeconds(9), Duration.ofSeconds(11));
+    }
+
+    @Test
     void aLongStallIsNotMadeUpInABurst() {
-        CopyRateLimit pace = new CopyRateLimit(10 * MB, clock, _ -> lag);
+        CopyRateLimit pace = new CopyRateLimit(10 * MB, () -> forClients, clock, _ -> lag);
         clock.sleep(Duration.ofMinutes(1));
         assertThat(timeToRead(pace, 100)).isGreaterThan(Duration.ofSeconds(9));
     }
 
     @Test
     void aLaggingMemberIsReadGentlyUntilItCatchesUp() {
-        CopyRateLimit pace = new CopyRateLimit(0, clock, _ -> lag);
+        CopyRateLimit pace = new CopyRateLimit(0, () -> forClients, clock, _ -> lag);
         Duration flatOut = timeToRead(pace, 1000);
         lag = Duration.ofSeconds(10);
         assertThat(timeToRead(pace, 1000)).isGreaterThan(Duration.ofSeconds(45));
@@ -57,10 +67,10 @@ class CopyRateLimitTest {
     void theTimeThatLagHasCostIsCountedUnlessTheLimitWasLowerAnyway() {
         UnaryOperator<Duration> lagsFor10Seconds = heldBack -> Duration.ofSeconds(heldBack.toSeconds() < 10 ? 5 : 0);
 
-        assertThat(timeToRead(new CopyRateLimit(0, clock, lagsFor10Seconds), 1000))
+        assertThat(timeToRead(new CopyRateLimit(0, () -> forClients, clock, lagsFor10Seconds), 1000))
                 .isBetween(Duration.ofSeconds(19), Duration.ofSeconds(23));
         timeToRead(
-                new CopyRateLimit(MB, clock, heldBack -> {
+                new CopyRateLimit(MB, () -> forClients, clock, heldBack -> {
                     assertThat(heldBack).isZero();
                     return Duration.ofSeconds(5);
                 }),

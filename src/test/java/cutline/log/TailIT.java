@@ -3,6 +3,7 @@ package cutline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.image.ClientWatch;
 import com.google.common.base.Suppliers;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
@@ -312,7 +313,7 @@ class TailIT {
         predecessor.release(UnaryOperator.identity());
         lease = claimLease(config);
         CompletableFuture<Base> copy = CompletableFuture.supplyAsync(
-                () -> ImageCopy.run(context, archive, lease, new ImageRequest("b", 1, start, 0)));
+                () -> ImageCopy.run(context, archive, lease, new ImageRequest("b", 1, start, 0), ClientWatch.none()));
 
         try {
             assertKeepsItsLease();
