@@ -48,6 +48,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | Entry | Question |
 |---|---|
 | [`_id` ranges against storage order](id-ranges-against-storage-order.md) | Which scan is both fast and resumable on another member? |
+| [Giving way to clients](giving-way.md) | How fast may a full copy read a member that clients are writing to? |
 | [What a backup costs the member](member-cost.md) | Why did it cost several times what mongodump does, and how does a scan resume? |
 | [Stripes](stripes.md) | How is an image of random ids made readable at once? |
 | [Reading past a prepare](reading-past-a-prepare.md) | Why did a snapshot read miss a committed transaction? |

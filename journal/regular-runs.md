@@ -23,8 +23,31 @@ A reference that is recovered from a run's index has no mark, so references are 
 
 **What it costs elsewhere.** The check takes 0.8 to 0.9 core-s for each GB of 1 KB shipments that is written into runs, beside about 10 for a full backup's agent. Skipping the sort of names by a bit mask gained 6%, and was left out.
 
-**The log still looks.** It could skip its reads too if it knew all of its group's runs to be marked. But an image or a fill can bring an irregular document in behind its back, and an update that it
-then passed over would cost restorable seconds. Its reads are under 1% of the members' work.
+## A flood of updates
+
+At the design load the log's reads are under 1% of the members' work, so at first it went on looking. But an `updateMany` has no session, so each of its documents was read back, at ten times the member's cost for the oplog itself.
+
+Past 2,000 candidates in a slice, the log now passes over those of a collection that it takes for regular, and notes them as unexamined. So the search remains the proof, and a wrong guess costs restorable seconds and never an answer.
+Two sources make the guess. The holder checks each version that it stores. For what came before, it asks the store once which collections an unmarked run or a fill's source reaches, and again every ten minutes of flood.
+
+| Option | Verdict |
+|---|---|
+| Pass over every update of a regular collection | Each backup and self-check would then read manifests for the notes, which costs more than a few reads |
+| Leave out the note, as the guess is nearly a proof | A later image from a member that differs can still bring such a document |
+| Learn from the marks of the holder's own runs | Six slices are on their way, so the answer comes too late for the next update |
+| Ask the store for each collection | A migration of thousands of collections would ask thousands of times |
+
+The decoder used to report a diff before it had emitted the inserts of the same entry. A transaction that inserted such a document and then updated it would have been passed over, so the order is now the other way round. `FloodsOfUpdatesIT` has that case.
+
+1.5 million `$inc` by `updateMany` in a backlog, with the store 50 ms away and everything on 8 cores of a machine at a load of 75 to 90. One run each, and `verify` passed.
+
+| | Before | After | A bare cursor |
+|---|---|---|---|
+| The member's core-s a million | 12.1 | 0.7 | 1.0 to 1.6 |
+| The agent's | 21.9 | 11.2 | |
+| Updates a second | 78,000 | 179,000 | 730,000 to 820,000 |
+
+The check of each version costs the reading thread a sixth more for inserts of 100 bytes.
 
 ## Timings
 

@@ -388,6 +388,18 @@ class TailIT {
     }
 
     @Test
+    void aCopyBesideASecondaryNoticesWritesAtThePrimary() {
+        tailOwnMember();
+        MongoCollection<RawBsonDocument> busy = collection("busy").withWriteConcern(WriteConcern.W1);
+        try (ClientWatch clients = ClientWatch.start(context, lease)) {
+            Await.until("the copy to give way", () -> {
+                IntStream.range(0, 50).forEach(_ -> busy.insertOne(RawBsonDocument.parse("{}")));
+                return clients.hasGivenWay();
+            });
+        }
+    }
+
+    @Test
     void oneThatItCannotLookAtIsNoted() {
         UUID collection = withRepeatedFieldIn("noted", 0);
         ClusterTime time = beyondHistory("a noted update");
