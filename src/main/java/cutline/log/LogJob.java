@@ -306,7 +306,7 @@ public final class LogJob implements Job {
         while (true) {
             List<byte[]> entries = tail.batch();
             boolean inBacklog = entries.stream().mapToInt(entry -> entry.length).sum() >= BACKLOG_BYTES;
-            if (inBacklog && MEMORY.fetchesAhead()) {
+            if (inBacklog && MEMORY.worksAhead()) {
                 tail.fetchAhead();
             }
             requireWrittenByGroup(entries);

@@ -1,5 +1,14 @@
 package cutline.log;
 
+import cutline.base.Parallel;
+import cutline.run.RunBytes;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.Iterator;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.stream.Stream;
 import cutline.archive.Epoch;
 import cutline.archive.Fill;
 import cutline.archive.LatePart;
@@ -23,7 +32,6 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
-import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -57,10 +65,11 @@ final class Slicer implements AutoCloseable {
     private final UnknownForms forms;
     private final UnloggedViews views;
     private final LogNotes notes = new LogNotes(this::add);
-    private final SlicePipeline storing;
+    private final SlicePipeline<Upload> storing;
     private final LogMemory memory;
-    private Sorter sorter;
+    private SliceSorter sorter;
     private int slicesCut;
+    private boolean hasHadBacklog;
     private @Nullable LogPosition toMeet;
     private byte @Nullable [] lastEntry;
     private long heldBytes;
@@ -75,7 +84,26 @@ final class Slicer implements AutoCloseable {
             List<Term> terms,
             ClusterTime metadataWritten,
             List<RunRef> runs,
-            Map<UUID, Unexamined> unexamined) {}
+            Map<UUID, Unexamined> unexamined) {
+        /** As if they had been one slice, though their runs overlap. */
+        Upload followedBy(Upload next) {
+            Map<UUID, Unexamined> both = new HashMap<>(unexamined);
+            next.unexamined.forEach((collection, updates) -> both.merge(collection, updates, Unexamined::and));
+            return new Upload(
+                    next.epoch,
+                    next.end,
+                    next.clock,
+                    joined(wrongTimes, next.wrongTimes),
+                    joined(terms, next.terms),
+                    next.metadataWritten,
+                    joined(runs, next.runs),
+                    both);
+        }
+
+        private static <T> List<T> joined(List<T> first, List<T> second) {
+            return Stream.concat(first.stream(), second.stream()).toList();
+        }
+    }
 
     /** {@code resumeAt} is null for an epoch that has no slice yet. The slices of one that has ended go to its {@link LatePart}. */
     Slicer(
@@ -93,8 +121,8 @@ final class Slicer implements AutoCloseable {
             UnloggedViews views,
             LogMemory memory) {
         this.memory = memory;
-        this.storing = new SlicePipeline(memory.slicesAtOnce());
-        this.sorter = new Sorter(memory.sorterBytes());
+        this.storing = new SlicePipeline<>(memory.slicesAtOnce(), memory.slicesInALink(), this::append);
+        this.sorter = new SliceSorter(memory.sorterBytes());
         this.views = views;
         this.forms = forms;
         this.marks = marks;
@@ -138,6 +166,10 @@ final class Slicer implements AutoCloseable {
             storing.drain();
             commit();
         } else if (heldBytes + notes.heldBytes() > memory.sliceBytes() || ambiguous.fillsASlice()) {
+            if (memory.worksAhead() && !hasHadBacklog) {
+                hasHadBacklog = true;
+                chain.reserveByDemand();
+            }
             cut();
         }
     }
@@ -229,24 +261,37 @@ final class Slicer implements AutoCloseable {
                 new HashMap<>());
         marks.takeLastOfWorking().forEach(sorter::add);
         notes.endSlice(MemberOplog.timeOf(lastEntry));
-        Sorter full = sorter;
+        SliceSorter full = sorter;
         heldBytes = 0;
         UnaryOperator<Cursor<Version>> resolved = ambiguous.endSlice(upload.unexamined());
-        storing.add(() -> upload(resolved.apply(full.sorted()), upload.runs()), () -> append(upload));
-        sorter = new Sorter(memory.sorterBytes());
+        storing.add(upload, () -> upload(resolved.apply(full.sorted()), upload.runs()));
+        sorter = new SliceSorter(memory.sorterBytes());
         slicesCut++;
     }
 
     private void upload(Cursor<Version> sorted, List<RunRef> uploaded) {
-        try (sorted) {
-            RunWriter.cut(sorted, RUN_BYTES).forEachRemaining(run -> {
-                uploaded.add(chain.put(run));
-                heldLease.progressed();
-            });
+        try (sorted; ExecutorService uploads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Deque<Future<RunRef>> onTheirWay = new ArrayDeque<>();
+            for (Iterator<RunBytes> runs = RunWriter.cut(sorted, RUN_BYTES); runs.hasNext(); ) {
+                onTheirWay.add(send(runs.next(), uploads));
+                if (onTheirWay.size() > (memory.worksAhead() ? 1 : 0)) {
+                    uploaded.add(Parallel.await(onTheirWay.remove()));
+                }
+            }
+            onTheirWay.forEach(run -> uploaded.add(Parallel.await(run)));
         }
     }
 
-    private void append(Upload upload) {
+    private Future<RunRef> send(RunBytes run, ExecutorService uploads) {
+        return uploads.submit(() -> {
+            RunRef stored = chain.put(run);
+            heldLease.progressed();
+            return stored;
+        });
+    }
+
+    private void append(List<Upload> slices) {
+        Upload upload = slices.stream().reduce(Upload::followedBy).orElseThrow();
         List<RunRef> runs = upload.runs();
         LogState state = stateAfter(upload, chain.state());
         if (!upload.wrongTimes().isEmpty()) {

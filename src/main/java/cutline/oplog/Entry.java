@@ -1,5 +1,6 @@
 package cutline.oplog;
 
+import org.bson.BsonType;
 import com.google.common.base.Preconditions;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Entry {
     private static final long APPLIED_SEPARATELY = 1;
+    private static final RecentTexts TEXTS = new RecentTexts();
 
     private String op = "";
     private String namespace = "";
@@ -32,9 +34,9 @@ final class Entry {
 
     Entry(RawDocument entry) {
         for (Field field : entry) {
-            switch (field.name()) {
-                case "op" -> op = field.string();
-                case "ns" -> namespace = field.string();
+            switch (TEXTS.of(field.bytes(), field.start() + 1, field.valueStart() - 1)) {
+                case "op" -> op = textOf(field);
+                case "ns" -> namespace = textOf(field);
                 case "ui" -> collection = field;
                 case "o" -> object = field;
                 case "o2" -> target = field;
@@ -149,6 +151,12 @@ final class Entry {
     /** For the entry that prepares a transaction. */
     PreparedTransaction asPrepared() {
         return new PreparedTransaction(present(session, "lsid").document().decode(), transactionNumber, time);
+    }
+
+    private static String textOf(Field field) {
+        return field.type() == BsonType.STRING
+                ? TEXTS.of(field.bytes(), field.valueStart() + Integer.BYTES, field.end() - 1)
+                : field.string();
     }
 
     private static Field present(@Nullable Field field, String name) {

@@ -52,6 +52,9 @@ final class EntryChanges {
     private @Nullable String undo;
     private boolean writesMetadata;
     private long ordinal;
+    private @Nullable Target lastTarget;
+
+    private record Target(String namespace, boolean isBackedUp, boolean isMetadata, boolean isOfUser) {}
 
     EntryChanges(ClusterTime time, ExcludedCollections excluded) {
         this.excluded = excluded;
@@ -78,16 +81,17 @@ final class EntryChanges {
             case "n" -> {}
             case "c" -> addCommand(entry, migrating);
             case "i", "u", "d" -> {
-                if (Namespaces.isBackedUp(entry.namespace())
+                Target target = targetOf(entry.namespace());
+                if (target.isBackedUp()
                         && excluded.contains(entry.namespace(), entry::collection, time)) {
                     if (!migrating && !Namespaces.isWorking(entry.namespace())) {
                         excludedWrites.add(Key.of(entry.collection(), Longs.toByteArray(ordinal)));
                     }
                     addExclusion(entry);
-                } else if (Namespaces.isBackedUp(entry.namespace())) {
+                } else if (target.isBackedUp()) {
                     addWrite(entry);
-                    writesMetadata |= Namespaces.isMetadata(entry.namespace());
-                    if (!migrating && isOfUser(entry.namespace())) {
+                    writesMetadata |= target.isMetadata();
+                    if (!migrating && target.isOfUser()) {
                         clientWrites.add(versions.getLast());
                         clientEntries.add(entry);
                     }
@@ -103,9 +107,18 @@ final class EntryChanges {
         }
     }
 
-    private static boolean isOfUser(String namespace) {
-        int dot = namespace.indexOf('.');
-        return Namespaces.isUserCollection(namespace.substring(0, dot), namespace.substring(dot + 1));
+    /** The writes of a batch mostly share their collection. */
+    private Target targetOf(String namespace) {
+        if (lastTarget == null || !lastTarget.namespace().equals(namespace)) {
+            int dot = namespace.indexOf('.');
+            boolean isBackedUp = Namespaces.isBackedUp(namespace);
+            lastTarget = new Target(
+                    namespace,
+                    isBackedUp,
+                    Namespaces.isMetadata(namespace),
+                    isBackedUp && Namespaces.isUserCollection(namespace.substring(0, dot), namespace.substring(dot + 1)));
+        }
+        return lastTarget;
     }
 
     /** {@code written} is a whole document, or an update whose diff has sections of fields. */

@@ -46,15 +46,26 @@ public final class LogNotes {
         // An update that changes a document's shard is logged as a delete there and an insert here.
         boolean mayHideUpdates =
                 !whole || effects.clientWrites().stream().anyMatch(write -> write.kind() == Version.Kind.DELETE);
+        Version previous = null;
+        SummaryWriter summary = null;
         for (Version write : effects.clientWrites()) {
-            Second key = new Second(write.time().seconds(), write.key().collection());
-            SummaryWriter known = summaries.get(key);
-            long before = known == null ? 0 : known.heapBytes();
-            SummaryWriter summary =
-                    summaries.computeIfAbsent(key, _ -> new SummaryWriter(key.second(), key.collection()));
+            // All of an entry's writes have one time.
+            if (summary == null || previous == null || !previous.key().sameCollection(write.key())) {
+                summary = summaryOf(new Second(write.time().seconds(), write.key().collection()));
+            }
+            previous = write;
+            long before = summary.heapBytes();
             summary.add(write, mayHideUpdates);
             heldBytes += summary.heapBytes() - before;
         }
+    }
+
+    private SummaryWriter summaryOf(Second key) {
+        return summaries.computeIfAbsent(key, _ -> {
+            SummaryWriter summary = new SummaryWriter(key.second(), key.collection());
+            heldBytes += summary.heapBytes();
+            return summary;
+        });
     }
 
     /** For an entry that has taken effect. */
