@@ -22,9 +22,7 @@ final class ClientPace {
     /** The aim is twice the usual, and the server does not count a write's wait for its thread. */
     private static final double SLOW = 1.5;
 
-    /** The two cancel out if about one sample in six is slow. */
     private static final double GROWTH = 1.08;
-
     private static final double CUT = 0.7;
 
     private static final int SAMPLES_FOR_A_MEDIAN = 7;
@@ -33,6 +31,7 @@ final class ClientPace {
 
     private final Queue<Double> usualTails = EvictingQueue.create(SAMPLES_KEPT);
     private Latencies sample = Latencies.NONE;
+    private boolean wasSlow;
     private volatile long rate = Long.MAX_VALUE;
     private volatile boolean hasGivenWay;
 
@@ -59,10 +58,17 @@ final class ClientPace {
         if (usualTails.size() < SAMPLES_FOR_A_MEDIAN) {
             rate = quiet ? Long.MAX_VALUE : LEAST_BYTES_PER_SECOND;
         } else if (isWhole && tail > slowTail()) {
-            rate = Math.max(LEAST_BYTES_PER_SECOND, (long) (CUT * (double) Math.min(rate, copiedBytesPerSecond)));
-        } else if ((isWhole || quiet) && rate / 2 <= copiedBytesPerSecond) {
+            // One slow sample alone is mostly a checkpoint, or another process.
+            if (wasSlow) {
+                rate = Math.max(LEAST_BYTES_PER_SECOND, (long) (CUT * (double) Math.min(rate, copiedBytesPerSecond)));
+            }
+            wasSlow = true;
+        } else if (isWhole || quiet) {
             // A rate far above what the copy reaches would not hold it back once it could go faster.
-            rate = (long) (GROWTH * (double) rate);
+            if (rate / 2 <= copiedBytesPerSecond) {
+                rate = (long) (GROWTH * (double) rate);
+            }
+            wasSlow = false;
         }
         hasGivenWay |= rate != Long.MAX_VALUE;
     }

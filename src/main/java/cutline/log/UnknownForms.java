@@ -21,10 +21,12 @@ import java.util.Optional;
  */
 record UnknownForms(
         Withdrawals withdrawals, Group group, ExcludedCollections excluded, HeldLease heldLease, Clock clock) {
+    private static final Key IN_CATALOG = Key.first(Key.CATALOG);
+
     /** What to store for {@code version}. Any withdrawal is stored by then. */
     Version mark(Version version) {
         boolean isWhole = version.kind() == Version.Kind.INSERT || version.kind() == Version.Kind.REPLACE;
-        if (!isWhole || !version.key().collection().equals(Key.CATALOG)) {
+        if (!isWhole || !version.key().sameCollection(IN_CATALOG)) {
             return version;
         }
         CatalogEntry created = CatalogEntry.fromBytes(version.body());
