@@ -1,8 +1,5 @@
 package cutline.backup;
 
-import cutline.image.ClientWatch;
-import cutline.control.CopySpeed;
-import java.time.Duration;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -12,8 +9,10 @@ import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
+import cutline.control.CopySpeed;
 import cutline.fold.CatalogEdit;
 import cutline.fold.LargeValidators;
+import cutline.image.ClientWatch;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
 import cutline.image.ImageRequest.Times;
@@ -42,6 +41,7 @@ import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.StoreUnavailable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -113,10 +113,15 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     @Override
     public Base copy(ImageRequest request, HeldLease heldLease) {
         Duration began = context.clock().uptime();
-        try (ClientWatch clients = request.givesWayToClients() ? ClientWatch.start(context, heldLease) : ClientWatch.none()) {
+        try (ClientWatch clients =
+                request.givesWayToClients() ? ClientWatch.start(context, heldLease) : ClientWatch.none()) {
             Base base = copy(request, heldLease, clients);
             if (request.bytesPerSecond() == 0 && heldLease.token() == 1 && !clients.hasGivenWay()) {
-                CopySpeed.note(heldLease.patientControl(), group(), base.rawBytes(), context.clock().since(began));
+                CopySpeed.note(
+                        heldLease.patientControl(),
+                        group(),
+                        base.rawBytes(),
+                        context.clock().since(began));
             }
             return base;
         }
@@ -132,7 +137,8 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
                     context,
                     archive,
                     heldLease,
-                    request.excluding(excluded).serving(logLacksWrites ? Times.BOTH : request.times()), clients);
+                    request.excluding(excluded).serving(logLacksWrites ? Times.BOTH : request.times()),
+                    clients);
             awaitLogged(base, heldLease);
             // The image is sound only if the log followed the same list while it was read.
             if (archive.exclusions().read().equals(excluded)) {

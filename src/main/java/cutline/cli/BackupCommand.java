@@ -32,7 +32,8 @@ final class BackupCommand implements Callable<Integer> {
             names = "--max-rate",
             paramLabel = "SIZE",
             converter = Converters.Size.class,
-            description = "The most that each group reads in a second, like 20MB. Default: as much as clients' writes leave.")
+            description =
+                    "The most that each group reads in a second, like 20MB. Default: as much as clients' writes leave.")
     long bytesPerSecond;
 
     @Option(names = "--no-wait", description = "Print the backup's id and return.")

@@ -75,7 +75,9 @@ final class ClientPace {
 
     /** Writes that vary widely by themselves would otherwise hold the copy at its least rate. */
     private double slowTail() {
-        double spread = usualTails.size() < SAMPLES_FOR_A_SPREAD ? 0 : Quantiles.percentiles().index(90).compute(usualTails);
+        double spread = usualTails.size() < SAMPLES_FOR_A_SPREAD
+                ? 0
+                : Quantiles.percentiles().index(90).compute(usualTails);
         return Math.max(spread, SLOW * Quantiles.median().compute(usualTails));
     }
 }

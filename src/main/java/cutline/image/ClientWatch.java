@@ -60,7 +60,9 @@ public final class ClientWatch implements AutoCloseable {
                 Sample now = sample(context, heldLease);
                 if (last != null && now != null && now.process().equals(last.process())) {
                     long millis = Math.max(1, now.at().minus(last.at()).toMillis());
-                    pace.step(now.writes().since(last.writes()), (now.copiedBytes() - last.copiedBytes()) * 1000 / millis);
+                    pace.step(
+                            now.writes().since(last.writes()),
+                            (now.copiedBytes() - last.copiedBytes()) * 1000 / millis);
                 }
                 last = now;
                 Thread.sleep(ClientPace.STEP);

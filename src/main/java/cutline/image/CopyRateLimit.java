@@ -1,11 +1,11 @@
 package cutline.image;
 
-import java.util.function.LongSupplier;
 import cutline.base.Budget;
 import cutline.base.Clock;
 import cutline.job.HeldLease;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** How hard a copy works its member: within the operator's limit or a {@link ClientPace}, and gently while the member lags. */

@@ -81,7 +81,8 @@ public final class ImageCopy {
     }
 
     /** Takes the image chain over and returns once the image is whole, which it may be already. */
-    public static Base run(AgentContext context, Archive archive, HeldLease heldLease, ImageRequest request, ClientWatch clients) {
+    public static Base run(
+            AgentContext context, Archive archive, HeldLease heldLease, ImageRequest request, ClientWatch clients) {
         String group = context.group().id();
         Chain<ImageState, Chunk> chain = chain(archive, request.backup(), group);
         ChainWriter<ImageState, Chunk> writer = heldLease.takeOver(chain);
@@ -182,11 +183,15 @@ public final class ImageCopy {
     }
 
     /** Returns the time of the last read. */
-    private ClusterTime copyCollections(Committed committed, Release release, StuckTransactions stuck, ClientWatch clients) {
+    private ClusterTime copyCollections(
+            Committed committed, Release release, StuckTransactions stuck, ClientWatch clients) {
         boolean staysAtFloor = request.atNotBefore() && committed.time().equals(request.notBefore());
         Snapshots snapshots = new Snapshots(member.server(), committed.time(), staysAtFloor, stuck, clock);
         CopyRateLimit pace = new CopyRateLimit(
-                request.bytesPerSecond(), clients::bytesPerSecond, clock, heldBack -> retries.lag().measure(heldBack, committed.rawBytes()));
+                request.bytesPerSecond(),
+                clients::bytesPerSecond,
+                clock,
+                heldBack -> retries.lag().measure(heldBack, committed.rawBytes()));
         Scanner scanner = new Scanner(snapshots, retries, release, clock);
         try (CopyContext copying =
                 new CopyContext(scanner, pace, writer, committed, () -> witnessed(writer.state()), reader)) {

@@ -20,9 +20,12 @@ record Latencies(NavigableMap<Long, Long> counts) {
     /** Since the server started, from {@code serverStatus}. */
     static Latencies ofWrites(BsonDocument status) {
         NavigableMap<Long, Long> counts = new TreeMap<>();
-        for (BsonValue each : status.getDocument("opLatencies").getDocument("writes").getArray("histogram")) {
+        for (BsonValue each :
+                status.getDocument("opLatencies").getDocument("writes").getArray("histogram")) {
             BsonDocument bucket = each.asDocument();
-            counts.put(bucket.getNumber("micros").longValue(), bucket.getNumber("count").longValue());
+            counts.put(
+                    bucket.getNumber("micros").longValue(),
+                    bucket.getNumber("count").longValue());
         }
         return new Latencies(counts);
     }
@@ -44,7 +47,8 @@ record Latencies(NavigableMap<Long, Long> counts) {
         double left = share * (double) total();
         for (Map.Entry<Long, Long> bucket : counts.descendingMap().entrySet()) {
             if ((double) bucket.getValue() > left) {
-                return (double) bucket.getKey() + (double) widthOf(bucket.getKey()) * (1 - left / (double) bucket.getValue());
+                return (double) bucket.getKey()
+                        + (double) widthOf(bucket.getKey()) * (1 - left / (double) bucket.getValue());
             }
             left -= (double) bucket.getValue();
         }

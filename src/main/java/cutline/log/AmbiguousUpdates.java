@@ -81,7 +81,8 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
     }
 
     /** @param timeForARound for finding the documents, and as much again for fetching them */
-    AmbiguousUpdates(Supplier<Server> member, Supplier<Server> primary, RegularCollections regular, Duration timeForARound) {
+    AmbiguousUpdates(
+            Supplier<Server> member, Supplier<Server> primary, RegularCollections regular, Duration timeForARound) {
         this.regular = regular;
         this.member = member;
         this.primary = primary;
@@ -105,7 +106,8 @@ final class AmbiguousUpdates implements DiffListener, AutoCloseable {
             return;
         }
         updatesInSlice++;
-        if (target.length() > LONGEST_ID_BYTES || (isFlooded() && regular.contains(diff.key().collection(), Duration.ZERO))) {
+        if (target.length() > LONGEST_ID_BYTES
+                || (isFlooded() && regular.contains(diff.key().collection(), Duration.ZERO))) {
             passOver(diff, passedOver);
         } else {
             noted.add(new Update(diff.key(), diff.time(), db, Ids.only(target), Irregularity.deletesField(changes)));

@@ -253,7 +253,10 @@ public final class LogJob implements Job {
                         epoch,
                         resumeAt,
                         shards,
-                        new AmbiguousUpdates(tail::source, context.place()::primary, RegularCollections.of(archive, context.group(), epoch)),
+                        new AmbiguousUpdates(
+                                tail::source,
+                                context.place()::primary,
+                                RegularCollections.of(archive, context.group(), epoch)),
                         marks,
                         new KeptOutputs(
                                 excluded,

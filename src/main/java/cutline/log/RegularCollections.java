@@ -66,7 +66,8 @@ final class RegularCollections {
         if (!RunWriter.isRegular(version, names)) {
             suspectsInLog.add(version.key().collection());
         } else if (version.kind() == Version.Kind.DDL) {
-            Fill.Logged.of(version).ifPresent(logged -> suspectsInLog.add(logged.fill().collection()));
+            Fill.Logged.of(version)
+                    .ifPresent(logged -> suspectsInLog.add(logged.fill().collection()));
         }
     }
 
@@ -106,7 +107,8 @@ final class RegularCollections {
                 .filter(filled -> !inAnotherStore.contains(filled))
                 .forEach(filled -> irregular.addSourcesOf(filled, state));
         return state.catalog().stream()
-                .filter(each -> each.isExcluded() || inAnotherStore.contains(each.uuid()) || irregular.reachInto(each.uuid()))
+                .filter(each ->
+                        each.isExcluded() || inAnotherStore.contains(each.uuid()) || irregular.reachInto(each.uuid()))
                 .map(CatalogEntry::uuid)
                 .collect(Collectors.toSet());
     }

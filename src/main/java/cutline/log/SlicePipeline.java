@@ -42,7 +42,8 @@ final class SlicePipeline<S> implements AutoCloseable {
 
     /** Waits for room. Throws what an earlier slice has failed with. */
     void add(S slice, Runnable upload) {
-        while (tasks.size() >= slicesAtOnce || (!tasks.isEmpty() && tasks.getFirst().isDone())) {
+        while (tasks.size() >= slicesAtOnce
+                || (!tasks.isEmpty() && tasks.getFirst().isDone())) {
             awaitOldest();
         }
         Waiting<S> waiting = new Waiting<>(slice);

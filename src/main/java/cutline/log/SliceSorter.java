@@ -110,8 +110,12 @@ final class SliceSorter implements AutoCloseable {
                 int from = offsetOf(one) + HEAD_BYTES;
                 int otherFrom = offsetOf(other) + HEAD_BYTES;
                 order = Arrays.compareUnsigned(
-                        pageOf(one).array(), from, from + keyLength(one),
-                        pageOf(other).array(), otherFrom, otherFrom + keyLength(other));
+                        pageOf(one).array(),
+                        from,
+                        from + keyLength(one),
+                        pageOf(other).array(),
+                        otherFrom,
+                        otherFrom + keyLength(other));
                 order = order != 0 ? order : timeAt(one).compareTo(timeAt(other));
             }
             return order != 0 ? order : at(one).compareTo(at(other));

@@ -1,14 +1,5 @@
 package cutline.log;
 
-import cutline.base.Parallel;
-import cutline.run.RunBytes;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.Iterator;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.stream.Stream;
 import cutline.archive.Epoch;
 import cutline.archive.Fill;
 import cutline.archive.LatePart;
@@ -20,6 +11,7 @@ import cutline.archive.Term;
 import cutline.archive.Unexamined;
 import cutline.archive.WrongTimes;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.job.HeldLease;
@@ -30,16 +22,24 @@ import cutline.oplog.LogNotes;
 import cutline.oplog.OplogDecoder;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.RunBytes;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Version;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one epoch's oplog entries, and commits them as slices. */
@@ -270,7 +270,8 @@ final class Slicer implements AutoCloseable {
     }
 
     private void upload(Cursor<Version> sorted, List<RunRef> uploaded) {
-        try (sorted; ExecutorService uploads = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (sorted;
+                ExecutorService uploads = Executors.newVirtualThreadPerTaskExecutor()) {
             Deque<Future<RunRef>> onTheirWay = new ArrayDeque<>();
             for (Iterator<RunBytes> runs = RunWriter.cut(sorted, RUN_BYTES); runs.hasNext(); ) {
                 onTheirWay.add(send(runs.next(), uploads));

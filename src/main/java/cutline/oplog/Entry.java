@@ -1,6 +1,5 @@
 package cutline.oplog;
 
-import org.bson.BsonType;
 import com.google.common.base.Preconditions;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
@@ -8,6 +7,7 @@ import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import java.util.HexFormat;
 import java.util.UUID;
+import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
 /**

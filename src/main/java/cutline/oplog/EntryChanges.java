@@ -82,8 +82,7 @@ final class EntryChanges {
             case "c" -> addCommand(entry, migrating);
             case "i", "u", "d" -> {
                 Target target = targetOf(entry.namespace());
-                if (target.isBackedUp()
-                        && excluded.contains(entry.namespace(), entry::collection, time)) {
+                if (target.isBackedUp() && excluded.contains(entry.namespace(), entry::collection, time)) {
                     if (!migrating && !Namespaces.isWorking(entry.namespace())) {
                         excludedWrites.add(Key.of(entry.collection(), Longs.toByteArray(ordinal)));
                     }
@@ -116,7 +115,8 @@ final class EntryChanges {
                     namespace,
                     isBackedUp,
                     Namespaces.isMetadata(namespace),
-                    isBackedUp && Namespaces.isUserCollection(namespace.substring(0, dot), namespace.substring(dot + 1)));
+                    isBackedUp
+                            && Namespaces.isUserCollection(namespace.substring(0, dot), namespace.substring(dot + 1)));
         }
         return lastTarget;
     }

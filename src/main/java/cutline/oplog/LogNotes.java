@@ -51,7 +51,8 @@ public final class LogNotes {
         for (Version write : effects.clientWrites()) {
             // All of an entry's writes have one time.
             if (summary == null || previous == null || !previous.key().sameCollection(write.key())) {
-                summary = summaryOf(new Second(write.time().seconds(), write.key().collection()));
+                summary =
+                        summaryOf(new Second(write.time().seconds(), write.key().collection()));
             }
             previous = write;
             long before = summary.heapBytes();

@@ -74,7 +74,8 @@ final class AmbiguitySearch {
         this.updates = updates;
         this.reader = new RunReader(archive.store());
         this.sources = view.sources(base, updates.through().max(base.time()));
-        this.irregular = new IrregularKeys(sources, updates.collection() == null ? KeyRange.ALL : KeyRange.of(updates.collection()));
+        this.irregular = new IrregularKeys(
+                sources, updates.collection() == null ? KeyRange.ALL : KeyRange.of(updates.collection()));
     }
 
     List<Finding> run() {

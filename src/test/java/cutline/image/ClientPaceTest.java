@@ -37,14 +37,16 @@ class ClientPaceTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void stallsThatItDoesNotCauseCostItLittle(int seed) {
-        assertThat(run(new ClientPace(), seed, 200, UNAFFECTED).bytesPerSecond()).isGreaterThan(0.75 * FLAT_OUT);
+        assertThat(run(new ClientPace(), seed, 200, UNAFFECTED).bytesPerSecond())
+                .isGreaterThan(0.75 * FLAT_OUT);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void norDoWritesThatVaryWidely(int seed) {
         unsteadiness = 0.7;
-        assertThat(run(new ClientPace(), seed, 200, UNAFFECTED).bytesPerSecond()).isGreaterThan(0.5 * FLAT_OUT);
+        assertThat(run(new ClientPace(), seed, 200, UNAFFECTED).bytesPerSecond())
+                .isGreaterThan(0.5 * FLAT_OUT);
     }
 
     @Test
@@ -78,13 +80,15 @@ class ClientPaceTest {
         double copied = 0;
         for (int step = 1; step <= STEPS; step++) {
             double rate = Math.min(FLAT_OUT, (double) pace.bytesPerSecond());
-            double queueing = (1 + 10 * Math.max(0, rate / room - 0.8)) * Math.exp(unsteadiness * random.nextGaussian());
+            double queueing =
+                    (1 + 10 * Math.max(0, rate / room - 0.8)) * Math.exp(unsteadiness * random.nextGaussian());
             // A checkpoint each minute, the first while it learns, and now and then a hiccup.
             double stalledShare = step % 120 == 3 ? 0.5 : random.nextInt(50) == 0 ? 0.1 : 0;
             NavigableMap<Long, Long> counts = new TreeMap<>();
             for (int i = 0; i < writesInAStep; i++) {
                 double micros = 2500 * Math.exp(0.5 * random.nextGaussian()) * queueing;
-                counts.merge(bucketOf((long) micros + (random.nextDouble() < stalledShare ? 30_000 : 0)), 1L, Long::sum);
+                counts.merge(
+                        bucketOf((long) micros + (random.nextDouble() < stalledShare ? 30_000 : 0)), 1L, Long::sum);
             }
             pace.step(new Latencies(counts), (long) rate);
             all = all.plus(new Latencies(counts));

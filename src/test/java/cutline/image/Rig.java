@@ -73,7 +73,11 @@ final class Rig implements AutoCloseable {
             ClusterTime now = NoOp.write(place.primary());
             ClusterTime notBefore = starts.computeIfAbsent(backup + "/" + epoch, _ -> now);
             Base base = ImageCopy.run(
-                    context, archive, heldLease, new ImageRequest(backup, epoch, notBefore, bytesPerSecond), ClientWatch.none());
+                    context,
+                    archive,
+                    heldLease,
+                    new ImageRequest(backup, epoch, notBefore, bytesPerSecond),
+                    ClientWatch.none());
             assertThat(base.epoch()).isEqualTo(epoch);
             return base;
         } finally {

@@ -85,19 +85,29 @@ class RegularCollectionsTest {
             for (int id = 1; id <= flood.size(); id++) {
                 ambiguous.accept(flood.get(id - 1), "db.c", RawDocument.of(Runs.document(id)));
             }
-            assertThat(ambiguous.endSlice(unexamined).apply(Cursor.of(flood)).toList()).isEqualTo(flood);
+            assertThat(ambiguous.endSlice(unexamined).apply(Cursor.of(flood)).toList())
+                    .isEqualTo(flood);
         }
         assertThat(unexamined.values())
-                .containsExactly(new Unexamined(FIRST, flood.getFirst().time(), flood.getLast().time()));
+                .containsExactly(new Unexamined(
+                        FIRST, flood.getFirst().time(), flood.getLast().time()));
     }
 
     private RegularCollections ofNewHolder() {
         return RegularCollections.of(
-                archive, ModelGroup.PLAIN, archive.log("g").tail().state().openEpoch().orElseThrow());
+                archive,
+                ModelGroup.PLAIN,
+                archive.log("g").tail().state().openEpoch().orElseThrow());
     }
 
     private Version version(int id, Kind kind, String body) {
-        ClusterTime time = kind == Kind.IMAGE ? group.now() : ClusterTime.of(group.now().seconds() + 1, id);
-        return new Version(Runs.documentKey(0, id), time, 0, kind, RawDocument.of(RawBsonDocument.parse(body)).copy());
+        ClusterTime time =
+                kind == Kind.IMAGE ? group.now() : ClusterTime.of(group.now().seconds() + 1, id);
+        return new Version(
+                Runs.documentKey(0, id),
+                time,
+                0,
+                kind,
+                RawDocument.of(RawBsonDocument.parse(body)).copy());
     }
 }

@@ -45,6 +45,11 @@ class SliceSorterTest {
     }
 
     private static List<Object> describe(Version version) {
-        return List.of(version.key(), version.time(), version.ordinal(), version.kind(), HexFormat.of().formatHex(version.body()));
+        return List.of(
+                version.key(),
+                version.time(),
+                version.ordinal(),
+                version.kind(),
+                HexFormat.of().formatHex(version.body()));
     }
 }

@@ -3,7 +3,6 @@ package cutline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import cutline.image.ClientWatch;
 import com.google.common.base.Suppliers;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
@@ -30,6 +29,7 @@ import cutline.control.Lease;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
+import cutline.image.ClientWatch;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
 import cutline.image.ImageState;
@@ -447,7 +447,8 @@ class TailIT {
     private Version.Kind lastOfUpdatesThrough(int lastId, UUID collection, ClusterTime time) {
         byte[] unset = RawDocument.of(BsonDocument.parse("{d: {a: false}}")).copy();
         List<Version> slice = new ArrayList<>();
-        try (AmbiguousUpdates ambiguous = new AmbiguousUpdates(() -> primary, () -> primary, new RegularCollections(Optional::empty), Duration.ofMinutes(1))) {
+        try (AmbiguousUpdates ambiguous = new AmbiguousUpdates(
+                () -> primary, () -> primary, new RegularCollections(Optional::empty), Duration.ofMinutes(1))) {
             for (int id = 0; id <= lastId; id++) {
                 RawDocument target = RawDocument.of(Fields.of("_id", id));
                 slice.add(new Version(Key.of(collection, SortKey.ofId(target)), time, id, Version.Kind.DIFF, unset));

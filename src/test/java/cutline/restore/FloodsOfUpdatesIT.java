@@ -13,8 +13,8 @@ import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.ClusterSpec;
-import cutline.store.server.LocalStore;
 import cutline.lab.sandbox.Sandbox;
+import cutline.store.server.LocalStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -68,8 +68,12 @@ class FloodsOfUpdatesIT {
             db.update(arrival.name(), "{}", draw(OTHERS));
             db.remember();
         }
-        Archive archive = new Archive(LAB.closing(LocalStore.connect(sandbox.store().endpoint(), cutline.lab.sandbox.LocalStore.PREFIX)));
-        assertThat(archive.log(archive.contents().groups().getFirst().id()).tail().state().unexaminedAfter(ClusterTime.MIN, ClusterTime.MAX))
+        Archive archive = new Archive(
+                LAB.closing(LocalStore.connect(sandbox.store().endpoint(), cutline.lab.sandbox.LocalStore.PREFIX)));
+        assertThat(archive.log(archive.contents().groups().getFirst().id())
+                        .tail()
+                        .state()
+                        .unexaminedAfter(ClusterTime.MIN, ClusterTime.MAX))
                 .extracting(Unexamined::collection)
                 .contains(db.uuid(Arrival.NEVER.name()));
 
@@ -93,7 +97,9 @@ class FloodsOfUpdatesIT {
         switch (arrival) {
             case INSERTED -> collection.insertOne(irregular(DOCUMENTS));
             case REPLACED -> collection.replaceOne(Filters.eq(id), irregular(id));
-            case SET -> collection.updateOne(Filters.eq(id), Fields.of("$set", Fields.of("in", RawBsonDocument.parse(REPEATS))));
+            case SET ->
+                collection.updateOne(
+                        Filters.eq(id), Fields.of("$set", Fields.of("in", RawBsonDocument.parse(REPEATS))));
             case NEVER, IN_THE_FLOODS_TRANSACTION -> {}
         }
         BsonDocument update = BsonDocument.parse(draw(AMBIGUOUS_IF_REPEATED));
