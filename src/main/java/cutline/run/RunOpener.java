@@ -23,6 +23,11 @@ final class RunOpener {
     private static final int MOST_REQUEST_BYTES = 16 << 20;
     private static final int LARGE_REQUESTS_IN_MEMORY = 16;
 
+    /** A lane with this share of the bytes, as a base is, has its runs read whole if so many of them fit in the memory. */
+    private static final double LARGE_LANE_SHARE = 0.25;
+
+    private static final int WHOLE_RUNS_IN_MEMORY = 8;
+
     private final RunFetcher fetcher;
     private final Selection selection;
     private final ReadAhead readAhead;
@@ -66,7 +71,7 @@ final class RunOpener {
         this.readsRunsWhole = readsRunsWhole;
         this.mostRequested = lanes.size() + 1;
         this.unrequested =
-                new ArrayDeque<>(withRequestSizes(lanes, readsRunsWhole ? besideWholeRuns(memoryBytes) : memoryBytes));
+                new ArrayDeque<>(withRequestSizes(lanes, memoryBytes, readsRunsWhole));
     }
 
     /** The first key of the next run, or null if none is left. */
@@ -138,27 +143,35 @@ final class RunOpener {
 
     /** How many it takes to read all of these, where runs are read whole. */
     static long requestsFor(List<Lane> lanes, long memoryBytes) {
-        return withRequestSizes(lanes, besideWholeRuns(memoryBytes)).stream()
+        return withRequestSizes(lanes, memoryBytes, true).stream()
                 .mapToLong(each ->
                         each.fitsOneRequest() ? 1 : 1 + Math.ceilDiv(each.run().storedBytes(), each.requestBytes()))
                 .sum();
     }
 
-    private static long besideWholeRuns(long memoryBytes) {
-        return memoryBytes / 3 * 2;
-    }
-
-    private static List<Unopened> withRequestSizes(List<Lane> lanes, long memoryBytes) {
+    private static List<Unopened> withRequestSizes(List<Lane> lanes, long memoryBytes, boolean readsRunsWhole) {
         List<Unopened> runs = new ArrayList<>();
-        double roots = weightOf(lanes);
-        int most = Math.clamp(
-                Long.highestOneBit(memoryBytes / LARGE_REQUESTS_IN_MEMORY), FAST_REQUEST_BYTES, MOST_REQUEST_BYTES);
-        long left = memoryBytes / 8 * 5;
+        long total = lanes.stream().mapToLong(Lane::storedBytes).sum();
+        int mostWhole = (int) Math.min(MOST_REQUEST_BYTES, memoryBytes / WHOLE_RUNS_IN_MEMORY);
+        List<Lane> inParts = new ArrayList<>();
         for (Lane lane : lanes) {
+            if (readsRunsWhole
+                    && (double) lane.storedBytes() >= LARGE_LANE_SHARE * (double) total
+                    && lane.runs().stream().allMatch(run -> new Unopened(run, mostWhole).fitsOneRequest())) {
+                lane.runs().forEach(run -> runs.add(new Unopened(run, mostWhole)));
+            } else {
+                inParts.add(lane);
+            }
+        }
+        // A piece holds its whole runs from when it is cut.
+        long forParts = readsRunsWhole ? memoryBytes / 3 * 2 : memoryBytes;
+        double roots = weightOf(inParts);
+        int most = Math.clamp(
+                Long.highestOneBit(forParts / LARGE_REQUESTS_IN_MEMORY), FAST_REQUEST_BYTES, MOST_REQUEST_BYTES);
+        long left = forParts / 8 * 5;
+        for (Lane lane : inParts) {
             double root = weightOf(List.of(lane));
-            // A power of two, so that members with like budgets make the same requests.
-            long share = Long.highestOneBit((long) (left * root / Math.max(root, roots)));
-            int bytes = Math.clamp(share, LEAST_REQUEST_BYTES, most);
+            int bytes = Math.clamp((long) (left * root / Math.max(root, roots)), LEAST_REQUEST_BYTES, most);
             lane.runs().forEach(run -> runs.add(new Unopened(run, bytes)));
             left = Math.max(0, left - Math.min(bytes, lane.storedBytes()));
             roots -= root;
