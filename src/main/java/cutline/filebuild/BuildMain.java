@@ -9,6 +9,7 @@ import cutline.filebuild.BuildMessages.Cards;
 import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Report;
+import cutline.filebuild.BuildMessages.Serving;
 import cutline.filebuild.BuildMessages.Start;
 import cutline.filebuild.peers.Peers;
 import cutline.filebuild.peers.TlsPeers;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 import org.xerial.snappy.Snappy;
@@ -48,12 +50,8 @@ public final class BuildMain {
         Optional<TlsPeers> peers =
                 Optional.ofNullable(start.settings().peers()).map(settings -> new TlsPeers(settings, BuildMain::tell));
         Thread.ofPlatform().daemon().start(() -> obey(agent, meter, keys, peers));
-        Future<?> _ = Executors.newSingleThreadScheduledExecutor()
-                .scheduleWithFixedDelay(
-                        () -> tell(new Report(meter.progress(), null, "")),
-                        0,
-                        REPORT_EVERY.toMillis(),
-                        TimeUnit.MILLISECONDS);
+        ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor();
+        repeat(reporter, () -> tell(new Report(meter.progress(), null, "")));
         ObjectStore store = new PatientStore(stores.at(start.request().store()), meter, new SystemClock());
         FileBuild.Means means =
                 FileBuild.Means.of(start.settings().compressor(), budget()).asking(keys);
@@ -65,9 +63,21 @@ public final class BuildMain {
                 meter,
                 peers.isPresent() ? peers.get() : Peers.NONE);
         build.run();
+        tellIfServing(build);
+        repeat(reporter, () -> tellIfServing(build));
         tell(new Report(meter.progress(), End.DONE, build.describe()));
         build.awaitPeers();
         Runtime.getRuntime().halt(0);
+    }
+
+    private static void repeat(ScheduledExecutorService reporter, Runnable report) {
+        Future<?> _ = reporter.scheduleWithFixedDelay(report, 0, REPORT_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static void tellIfServing(FileBuild build) {
+        if (build.isServingPeer()) {
+            tell(new Serving());
+        }
     }
 
     private static Start awaitStart(BufferedReader agent, BuildStore stores) throws IOException {

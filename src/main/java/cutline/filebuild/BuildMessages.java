@@ -31,6 +31,9 @@ public final class BuildMessages {
     /** The group's, each time that they change. A build tells its own as a {@link PeerCard}. */
     public record Cards(List<PeerCard> cards) {}
 
+    /** A finished build says so several times a second, while a peer in reach lacks some of what it offers. */
+    public record Serving() {}
+
     /** The build wants a {@link cutline.index.KeyServer} to run this. */
     public record Question(long number, byte[] command) {
         /** Only its top level is decoded, as the driver would change a document with odd names or text. */

@@ -12,6 +12,7 @@ import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Question;
 import cutline.filebuild.BuildMessages.Report;
+import cutline.filebuild.BuildMessages.Serving;
 import cutline.filebuild.BuildMessages.Start;
 import cutline.filebuild.peers.PeerCard;
 import cutline.filebuild.peers.PeerDirectory;
@@ -46,6 +47,9 @@ public final class BuildProcess implements AutoCloseable {
     /** Time for the agent's first look at its member, and less than the JVM takes to get busy. */
     private static final long FIRST_LIMIT_MILLIS = 100;
 
+    /** Three of the build's reports have not come by then. */
+    private static final Duration SERVING_FOR = Duration.ofMillis(700);
+
     private static final int OUT_OF_MEMORY = 3;
     private static final int KILLED = 137;
 
@@ -67,6 +71,7 @@ public final class BuildProcess implements AutoCloseable {
     private final CountDownLatch ended = new CountDownLatch(1);
     private final Yielding yielding = new Yielding(IdleScheduling.isReversible());
     private volatile boolean hasBeenScheduledIdle;
+    private volatile long servesUntilNanos = System.nanoTime();
     private volatile Report latest = new Report(BuildProgress.NONE, null, "");
 
     private BuildProcess(Process process, Path folder, boolean fullPace, KeyServer keyServer, PeerDirectory directory) {
@@ -120,6 +125,11 @@ public final class BuildProcess implements AutoCloseable {
 
     public ProcessHandle handle() {
         return process.toHandle();
+    }
+
+    /** Whether it has finished, and a peer in reach still lacks some of what it offers. */
+    public boolean isServingPeer() {
+        return System.nanoTime() - servesUntilNanos < 0;
     }
 
     public BuildProgress progress() {
@@ -233,6 +243,8 @@ public final class BuildProcess implements AutoCloseable {
                     BuildMessages.fromLine(line, Measured.class).ifPresent(Work::relay);
                 } else if (BuildMessages.holds(line, PeerCard.class)) {
                     BuildMessages.fromLine(line, PeerCard.class).ifPresent(this::introduce);
+                } else if (BuildMessages.holds(line, Serving.class)) {
+                    servesUntilNanos = System.nanoTime() + SERVING_FOR.toNanos();
                 } else if (report.isEmpty()) {
                     LOG.warn("the build said: {}", line);
                 } else if (latest.end() == null) {

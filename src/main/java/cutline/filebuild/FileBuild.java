@@ -136,6 +136,10 @@ public final class FileBuild {
         }
     }
 
+    boolean isServingPeer() {
+        return sharing.isServingPeer();
+    }
+
     /** How the work was divided, for the log. */
     String describe() {
         return sharing.describe();

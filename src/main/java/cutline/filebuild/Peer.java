@@ -94,14 +94,15 @@ final class Peer {
 
     /** Whether it lacks so few of the {@code offered} stretches that it will ask for the next while that is still in memory. */
     synchronized boolean keepsUpWith(BitSet offered, String build) {
-        return isInReach()
-                && bulletinIn(build)
-                        .filter(its -> !its.hasDoubt() && !its.declines())
-                        .filter(its -> BitSet.valueOf(its.needs()).stream()
-                                        .filter(offered::get)
-                                        .count()
-                                <= peers.members())
-                        .isPresent();
+        return asTaker(build).isPresent() && lacks(offered, build) <= peers.members();
+    }
+
+    /** How many of the {@code offered} stretches it is likely to ask for. */
+    synchronized long lacks(BitSet offered, String build) {
+        return asTaker(build).stream()
+                .flatMapToInt(its -> BitSet.valueOf(its.needs()).stream())
+                .filter(offered::get)
+                .count();
     }
 
     synchronized boolean hasDoubt(String build) {
@@ -152,6 +153,10 @@ final class Peer {
     private synchronized Duration pauseBeforeCalling() {
         return Duration.ofNanos(Math.clamp(
                 (System.nanoTime() - heardAt) / SILENCE_A_PAUSE, CALL_AGAIN_AFTER.toNanos(), LONGEST_PAUSE.toNanos()));
+    }
+
+    private Optional<Bulletin> asTaker(String build) {
+        return bulletinIn(build).filter(its -> isInReach() && !its.hasDoubt() && !its.declines());
     }
 
     private boolean isInReach() {

@@ -130,11 +130,24 @@ final class Pulls implements AutoCloseable {
                             !inReach.isEmpty()
                                     && inReach.stream()
                                             .allMatch(peer -> peer.link().isBusy()),
-                            inReach.stream().anyMatch(peer -> !pullingFrom(peer).isEmpty())));
+                            inReach.stream().anyMatch(peer -> !pullingFrom(peer).isEmpty()),
+                            own.get().openWeight() > 0,
+                            backlog()));
             lookedAt = lookedAt.plus(passed);
             builtBefore = built;
             pulledBefore = pulled;
         }
+    }
+
+    private int backlog() {
+        BitSet waiting = new BitSet();
+        for (Outlook.Source source : sources()) {
+            BitSet offered = BitSet.valueOf(source.bulletin().offered());
+            offered.andNot(source.refused());
+            waiting.or(offered);
+        }
+        waiting.and(receiver.missingNumbers());
+        return waiting.cardinality();
     }
 
     private long weightPulled() {

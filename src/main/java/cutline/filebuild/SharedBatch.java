@@ -104,6 +104,13 @@ final class SharedBatch implements Destination {
         pulls.requireNoFault();
         sharing.requireNoDoubt();
         int number = stretch.number();
+        try (Work.Scope _ = Work.awaiting(Cause.PEERS)) {
+            while (!sharing.trial().mayBuild() && receiver.wants(stretch)) {
+                sharing.news().awaitAfter(sharing.news().count(), LOOK_EVERY);
+                pulls.requireNoFault();
+                sharing.requireNoDoubt();
+            }
+        }
         if (!receiver.wants(stretch)) {
             return !queued.get(number) && sharing.audit().repeatable().get(number);
         }

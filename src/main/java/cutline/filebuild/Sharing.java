@@ -190,6 +190,12 @@ final class Sharing implements BuildSchedule {
         }
     }
 
+    /** Whether a peer in reach lacks some of what this member offers. */
+    boolean isServingPeer() {
+        BitSet offered = offers.whole();
+        return sources().stream().anyMatch(peer -> peer.lacks(offered, planned.build) > 0);
+    }
+
     /** The files are finished. */
     void done() {
         isDone = true;

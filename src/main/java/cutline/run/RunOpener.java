@@ -70,8 +70,7 @@ final class RunOpener {
         this.mostBytesAhead = memoryBytes / 4;
         this.readsRunsWhole = readsRunsWhole;
         this.mostRequested = lanes.size() + 1;
-        this.unrequested =
-                new ArrayDeque<>(withRequestSizes(lanes, memoryBytes, readsRunsWhole));
+        this.unrequested = new ArrayDeque<>(withRequestSizes(lanes, memoryBytes, readsRunsWhole));
     }
 
     /** The first key of the next run, or null if none is left. */

@@ -25,6 +25,7 @@ import cutline.control.Silence;
 import cutline.filebuild.FileBuild.Means;
 import cutline.filebuild.peers.Peers;
 import cutline.filebuild.share.Changes;
+import cutline.lab.sandbox.Await;
 import cutline.store.ForwardingStore;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
@@ -193,6 +194,28 @@ class SharedBuildTest {
         assertThatThrownBy(() -> built.get(7, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
         isBack.set(true);
         assertThat(built.join().digest()).isEqualTo(alone);
+    }
+
+    @Test
+    void aFinishedMemberIsServingWhileAPeerLacksItsStretches() {
+        BuildRequest request = storedParcels(store, SharedBuildTest::addNoise);
+        build(request, 0, store, () -> true);
+        FileBuild finished = builds.getFirst();
+        assertThat(finished.isServingPeer()).isFalse();
+        CountDownLatch mayTake = new CountDownLatch(1);
+        group.suffer(write -> {
+            if (!write.stretches().isEmpty()) {
+                Uninterruptibles.awaitUninterruptibly(mayTake);
+            }
+        });
+
+        Thread taking =
+                Thread.ofPlatform().daemon().start(() -> build(request, 1, store, () -> mayTake.getCount() == 0));
+        Await.until("it to be serving", finished::isServingPeer);
+        mayTake.countDown();
+        Uninterruptibles.joinUninterruptibly(taking);
+
+        Await.until("it to be free", () -> !finished.isServingPeer());
     }
 
     @Test

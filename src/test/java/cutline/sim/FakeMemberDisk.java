@@ -215,7 +215,14 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
                                             ? new Files(files.steps() + 1, null, null, null)
                                             : finished(operation));
                 }
-                return built(operation);
+                Optional<BuiltFiles> built = built(operation);
+                member.takesFromPeers &= built.isEmpty();
+                return built;
+            }
+
+            @Override
+            public boolean isServingPeer() {
+                return member.set.members.stream().anyMatch(peer -> peer.takesFromPeers);
             }
 
             @Override

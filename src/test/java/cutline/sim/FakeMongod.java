@@ -28,6 +28,9 @@ final class FakeMongod {
     /** While this is set its build shows progress, and gets no nearer to its end. */
     boolean buildNeverEnds;
 
+    /** Until its build ends. */
+    boolean takesFromPeers;
+
     List<Entry> oplog = new ArrayList<>();
     ReplicatedData data = ReplicatedData.ORIGINAL;
     /** How many entries the files are sure to hold. Negative for an empty folder. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
@@ -528,9 +529,19 @@ public final class FilesSimulation {
         set.mayLeaveSlowMembers = false;
         FakeMongod slow = set.anyMember();
         slow.buildPace = 0.05;
+        slow.takesFromPeers = true;
         set.members.forEach(member -> member.crashesAtAnArm = 0);
+        Consumer<FakeMongod> usual = set.duringASwap;
+        List<String> early = new ArrayList<>();
+        set.duringASwap = usual.andThen(member -> {
+            if (slow.takesFromPeers) {
+                early.add(member.host);
+            }
+        });
         String id = restoreInTheCalm();
+        set.duringASwap = usual;
         await(id, this::isAtRest);
+        Violation.unless(early.isEmpty(), this, "%s stopped serving a member that was awaited", early);
         for (FakeMongod member : set.members) {
             Violation.unless(member.crashesAtAnArm == 0, this, "the arm stopped %s, which was at work", member.host);
             Violation.unless(member.data.liveFrom().equals(id), this, "%s lacks the restored data", member.host);
@@ -542,6 +553,7 @@ public final class FilesSimulation {
         set.mayLeaveSlowMembers = true;
         FakeMongod slow = set.anyMember();
         slow.buildNeverEnds = true;
+        slow.takesFromPeers = true;
         String id = restoreInTheCalm();
         FakeMongod lost = set.anyMember();
         if (!lost.equals(slow) && !set.holdsControlRows) {

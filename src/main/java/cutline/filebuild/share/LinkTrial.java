@@ -6,6 +6,9 @@ package cutline.filebuild.share;
  * and which gets less done than its builder could, stops pulling. It goes on so for as long as that is clearly faster. See
  * journal/build-once.md. Thread-safe.
  *
+ * <p>It also tries the opposite. A slow member whose pulls are worth their cost, and yet fall behind, stops building while they are
+ * as fast by themselves. Its peers then take over more of its share, and all end together.
+ *
  * <p>It compares <i>yields</i>: all that was built and pulled, as a share of what the builder would make if its threads ran all the
  * time. Rates would favour the trial, as that comes later and a JVM gets faster.
  */
@@ -26,6 +29,13 @@ public final class LinkTrial {
     /** Sharing spares the store, which other groups need, so a tie goes to it. */
     private static final double CLEARLY = 1.05;
 
+    /** A builder whose threads run less than this, and are fed, competes with the pulls. */
+    private static final double CROWDED_SHARE = 0.6;
+
+    /** In stretches. A member that keeps up lacks one of each peer for a moment. */
+    private static final int LARGE_BACKLOG = 4;
+
+    private static final int SMALL_BACKLOG = 1;
     private static final double BUSY_SHARE = 0.7;
     private static final int WINDOWS_BETWEEN_TRIALS = 30;
 
@@ -33,7 +43,9 @@ public final class LinkTrial {
         PULLING,
         /** The pulls that had begun are ending. */
         DRAINING,
-        ALONE
+        ALONE,
+        /** It pulls, and begins to build nothing. */
+        RESTING
     }
 
     /**
@@ -43,6 +55,8 @@ public final class LinkTrial {
      * @param starved the share of the builder's threads that wait for the store
      * @param areLinksBusy whether something is on its way from each peer in reach
      * @param isAnyOpen whether any pull has yet to end
+     * @param isBuilding whether the builder has a stretch open
+     * @param backlog how many stretches it lacks that peers have finished
      */
     public record Look(
             double seconds,
@@ -51,7 +65,9 @@ public final class LinkTrial {
             double secondsRun,
             double starved,
             boolean areLinksBusy,
-            boolean isAnyOpen) {}
+            boolean isAnyOpen,
+            boolean isBuilding,
+            int backlog) {}
 
     private record Window(
             double seconds, long built, long pulled, double secondsRun, double starvedSeconds, double busySeconds) {
@@ -65,6 +81,14 @@ public final class LinkTrial {
                     secondsRun + look.secondsRun,
                     starvedSeconds + look.starved * look.seconds,
                     busySeconds + (look.areLinksBusy ? look.seconds : 0));
+        }
+
+        boolean isStarved() {
+            return starvedSeconds > STARVED_SHARE * seconds;
+        }
+
+        double rate() {
+            return (double) weight() / seconds;
         }
 
         long weight() {
@@ -91,9 +115,17 @@ public final class LinkTrial {
     private int trials;
     private int lostTrials;
     private double secondsWithoutPulls;
+    private int windowsBeforeRest;
+    private int lostRests;
+    private double secondsRested;
 
     public boolean mayPull() {
-        return state == State.PULLING;
+        State now = state;
+        return now == State.PULLING || now == State.RESTING;
+    }
+
+    public boolean mayBuild() {
+        return state != State.RESTING;
     }
 
     public boolean mayServe() {
@@ -102,15 +134,22 @@ public final class LinkTrial {
 
     /** The end of a sentence, or nothing. */
     public synchronized String describe() {
-        return trials == 0
-                ? ""
-                : "; in " + trials + " trials it began no pull for " + Math.round(secondsWithoutPulls) + " s";
+        return (trials == 0
+                        ? ""
+                        : "; in " + trials + " trials it began no pull for " + Math.round(secondsWithoutPulls) + " s")
+                + (secondsRested == 0
+                        ? ""
+                        : "; it left its processors to the pulls for " + Math.round(secondsRested) + " s");
     }
 
     public synchronized void add(Look look) {
         secondsWithoutPulls += mayPull() ? 0 : look.seconds;
         if (state == State.DRAINING) {
             state = look.isAnyOpen ? State.DRAINING : State.ALONE;
+            return;
+        }
+        if (state == State.RESTING) {
+            judgeRest(look);
             return;
         }
         window = window.plus(look);
@@ -120,23 +159,57 @@ public final class LinkTrial {
             return;
         } else if (state == State.ALONE) {
             judgeTrial();
-        } else if (windowsToWait > 0) {
-            windowsToWait--;
-        } else if (window.busySeconds > BUSY_SHARE * window.seconds
-                && CLEARLY * window.yieldShare() < BEST_YIELD_ALONE) {
+        } else {
+            judgePulling(look);
+        }
+        window = Window.EMPTY;
+    }
+
+    private void judgePulling(Look last) {
+        boolean mayTry = windowsToWait == 0;
+        boolean mayRest = windowsBeforeRest == 0;
+        windowsToWait = Math.max(0, windowsToWait - 1);
+        windowsBeforeRest = Math.max(0, windowsBeforeRest - 1);
+        if (window.busySeconds <= BUSY_SHARE * window.seconds) {
+            return;
+        }
+        if (mayTry && CLEARLY * window.yieldShare() < BEST_YIELD_ALONE) {
             beginTrial();
+        } else if (mayRest
+                && last.backlog >= LARGE_BACKLOG
+                && last.isBuilding
+                && window.pulled >= window.built
+                && window.secondsRun < CROWDED_SHARE * window.seconds
+                && !window.isStarved()) {
+            withPulls = window;
+            state = State.RESTING;
+        }
+    }
+
+    private void judgeRest(Look look) {
+        if (!look.isBuilding) {
+            window = window.plus(look);
+            secondsRested += look.seconds;
+        }
+        boolean isFull = window.seconds >= LEAST_WINDOW_SECONDS && window.weight() >= LEAST_WINDOW_WEIGHT;
+        if (look.backlog <= SMALL_BACKLOG) {
+            state = State.PULLING;
+        } else if (isStuck() || (isFull && CLEARLY * window.rate() < withPulls.rate())) {
+            state = State.PULLING;
+            windowsBeforeRest = WINDOWS_BETWEEN_TRIALS / 3 * ++lostRests;
+        } else if (!isFull) {
+            return;
         }
         window = Window.EMPTY;
     }
 
     private boolean isStuck() {
-        double rateWithPulls = (double) withPulls.weight() / withPulls.seconds;
-        return window.seconds > 2 * Math.max(LEAST_WINDOW_SECONDS, LEAST_WINDOW_WEIGHT / rateWithPulls);
+        return window.seconds > 2 * Math.max(LEAST_WINDOW_SECONDS, LEAST_WINDOW_WEIGHT / withPulls.rate());
     }
 
     private void beginTrial() {
         withPulls = window;
-        wasStarved = window.starvedSeconds > STARVED_SHARE * window.seconds;
+        wasStarved = window.isStarved();
         secondsAlone = 0;
         secondsRunAlone = 0;
         windowsAlone = 0;

@@ -68,6 +68,35 @@ class LinkTrialTest {
                 .isGreaterThan(290);
     }
 
+    @Test
+    void aSlowMemberLeavesItsProcessorsToPullsThatHaveFallenBehind() {
+        assertThat(secondsResting(60, 10, 0.2, 150)).isGreaterThan(55);
+        assertThat(secondsResting(60, 1, 0.2, 150)).isLessThan(1);
+    }
+
+    @Test
+    void butNotIfItsLinksAreTheBound() {
+        assertThat(secondsResting(300, 10, 0.3, 90)).isBetween(1.0, 15.0);
+    }
+
+    @Test
+    void norIfItsBuilderHasProcessorsOfItsOwn() {
+        assertThat(secondsResting(60, 10, 0.8, 150)).isZero();
+    }
+
+    /** It builds 20 MB a second and pulls 90, or only pulls. */
+    private double secondsResting(int seconds, int backlog, double running, long pulledAtRest) {
+        double resting = 0;
+        for (int look = 0; look < 4 * seconds; look++) {
+            boolean builds = trial.mayBuild();
+            Pace pace = builds ? new Pace(20, 90, running) : new Pace(0, pulledAtRest, 0);
+            resting += builds ? 0 : 0.25;
+            trial.add(new LinkTrial.Look(
+                    0.25, pace.built << 18, pace.pulled << 18, pace.running / 4, 0, true, true, builds, backlog));
+        }
+        return resting;
+    }
+
     /** In MB a second, and the share of the time that the builder's threads run. */
     private record Pace(long built, long pulled, double running) {}
 
@@ -95,7 +124,9 @@ class LinkTrialTest {
                     pace.running / 4,
                     starved,
                     pulls && areLinksBusy,
-                    pulls));
+                    pulls,
+                    true,
+                    0));
         }
         return pulling;
     }

@@ -400,6 +400,11 @@ public final class LocalMemberDisk implements MemberDisk {
         }
 
         @Override
+        public boolean isServingPeer() {
+            return process.isServingPeer();
+        }
+
+        @Override
         public void close() {
             process.close();
         }

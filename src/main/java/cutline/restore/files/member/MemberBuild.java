@@ -66,6 +66,10 @@ final class MemberBuild implements AutoCloseable {
         return running != null;
     }
 
+    boolean isServingPeer() {
+        return served != null && served.isServingPeer();
+    }
+
     Duration builtFor() {
         return builtFor;
     }

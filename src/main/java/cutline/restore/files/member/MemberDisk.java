@@ -64,6 +64,11 @@ public interface MemberDisk {
         /** Empty while it is at work. A {@link cutline.base.Failure} is final; after any other exception, start another. */
         Optional<BuiltFiles> await(Duration timeout);
 
+        /** Whether it has finished, and a peer in reach still lacks some of what it offers. */
+        default boolean isServingPeer() {
+            return false;
+        }
+
         @Override
         void close();
     }

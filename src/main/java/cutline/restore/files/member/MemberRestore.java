@@ -308,7 +308,9 @@ final class MemberRestore implements AutoCloseable {
         if (!filesAreIntact(permit.leavesSomeBehind() ? Freshness.CHECKED : Freshness.FRESH, hasTurn || armed)) {
             return;
         }
-        if (!armed && (!hasTurn || server.isTakingOutput())) {
+        // The holder is waiting for that peer, which would otherwise have to build the rest itself.
+        boolean isNeeded = build.isServingPeer() && !permit.leavesSomeBehind();
+        if (!armed && (!hasTurn || isNeeded || server.isTakingOutput())) {
             reporter.waitForHolder();
         } else if (restart.mayStop(operation) && (!armed || checkpoint.isSettled())) {
             // To go on without it would be no better: the arm restarts a member that lacks the files.
