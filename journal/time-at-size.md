@@ -159,3 +159,8 @@ With the store on another machine, which sent 180 MB/s in all, 16 GB took 77 s s
 
 **The question, written before any machine was borrowed.** The shared download won on three shards and lost on 48, where some group always has a bad member. Does building once hold on 48 shards of 27 GB, with default settings?
 Does the last member end within 1.15 times the median, with none left behind? What do 147 agents, their records and their bulletins cost the config group, and does anything grow with the number of shards? Only 48 shards can say.
+
+## One lost shard
+
+**The question, written before any machine was borrowed.** `rebuild --shard` has run on 2 GB. Does a shard of 27 GB come back on separate machines with default memory, within 1.2 times its restore by files, while another shard takes writes?
+Two shards answer that.
