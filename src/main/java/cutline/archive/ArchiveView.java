@@ -25,12 +25,13 @@ public final class ArchiveView {
     private final Supplier<Window> window;
     private final Supplier<List<Withdrawal>> withdrawals;
     private final Predicate<Withdrawal> heeded;
+    private final boolean amidRewinds;
     private final Supplier<KeptList> kept;
 
     private record Member(Group group, Supplier<GroupView> view) {}
 
     public ArchiveView(Archive archive, LedgerState ledger) {
-        this(archive, ledger, unread(archive, ledger), readAhead(archive), _ -> true);
+        this(archive, ledger, unread(archive, ledger), readAhead(archive), _ -> true, false);
         window();
     }
 
@@ -39,7 +40,9 @@ public final class ArchiveView {
             LedgerState ledger,
             List<Member> members,
             Supplier<List<Withdrawal>> withdrawals,
-            Predicate<Withdrawal> heeded) {
+            Predicate<Withdrawal> heeded,
+            boolean amidRewinds) {
+        this.amidRewinds = amidRewinds;
         this.withdrawals = withdrawals;
         this.heeded = heeded;
         this.kept = Suppliers.memoize(archive.keptBackups()::read);
@@ -55,7 +58,7 @@ public final class ArchiveView {
     /** Reads each group when it is first asked for, and all of them for the window. */
     static ArchiveView onDemand(Archive archive, LedgerState ledger) {
         return new ArchiveView(
-                archive, ledger, unread(archive, ledger), Suppliers.memoize(archive.withdrawals()::read), _ -> true);
+                archive, ledger, unread(archive, ledger), Suppliers.memoize(archive.withdrawals()::read), _ -> true, false);
     }
 
     /** Whether a log may yet reach {@code time}. That of a removed shard stays behind for ever. */
@@ -76,7 +79,7 @@ public final class ArchiveView {
                                 : member)
                         .toList(),
                 withdrawals,
-                heeded);
+                heeded, amidRewinds);
     }
 
     /**
@@ -94,13 +97,29 @@ public final class ArchiveView {
                 ledger,
                 members,
                 Suppliers.memoize(() -> LaterNames.addedTo(withdrawals.get(), this)),
-                heeded.and(concerns).and(each -> !each.isForDamage()));
+                heeded.and(concerns).and(each -> !each.isForDamage()), amidRewinds);
     }
 
     /** The same for a reader of single documents, who is refused by each one that is in doubt. */
     public ArchiveView aboutDocumentsOf(List<String> names) {
-        return new ArchiveView(archive, ledger, members, withdrawals, heeded.and(each -> !each.isForSingleDocuments()))
+        return new ArchiveView(archive, ledger, members, withdrawals, heeded.and(each -> !each.isForSingleDocuments()), true)
                 .about(names);
+    }
+
+    /**
+     * For a reader who has named a time, and puts no whole collection back in place. Its window also takes in the times at which a
+     * rewind was at work among clients.
+     */
+    public ArchiveView amidRewinds() {
+        return new ArchiveView(archive, ledger, members, withdrawals, heeded, true);
+    }
+
+    /** If a rewind was at work among clients at {@code time}, the last moment before it changed anything. */
+    public Optional<ClusterTime> beforeRewindAt(ClusterTime time) {
+        return ledger.dirty().stream()
+                .filter(span -> span.isReadableAt(time))
+                .map(DirtySpan::after)
+                .reduce(ClusterTime::min);
     }
 
     /** As if the groups, in their order, covered this. Their bases may be {@linkplain Base#empty empty}. */
@@ -108,12 +127,12 @@ public final class ArchiveView {
         List<Member> assumed = Streams.zip(groups().stream(), coverages.stream(), GroupView::new)
                 .map(view -> new Member(view.group(), () -> view))
                 .toList();
-        return new ArchiveView(archive, ledger, assumed, withdrawals, heeded);
+        return new ArchiveView(archive, ledger, assumed, withdrawals, heeded, amidRewinds);
     }
 
     /** Its window has all that is stored, withdrawn or not. */
     public ArchiveView ignoringWithdrawals() {
-        return new ArchiveView(archive, ledger, members, withdrawals, _ -> false);
+        return new ArchiveView(archive, ledger, members, withdrawals, _ -> false, amidRewinds);
     }
 
     /**
@@ -122,7 +141,7 @@ public final class ArchiveView {
      */
     public ArchiveView asLogged() {
         return new ArchiveView(
-                archive, ledger.withDirty(List.of()), members, withdrawals, heeded.and(each -> each.cause() != null));
+                archive, ledger.withDirty(List.of()), members, withdrawals, heeded.and(each -> each.cause() != null), amidRewinds);
     }
 
     /** The withdrawals that cover a time which has not expired, each with its end as it stands now. */
@@ -318,7 +337,9 @@ public final class ArchiveView {
                 .filter(heeded)
                 .map(each -> new DirtySpan(
                         each.reason(), each.after(), each.through().next()));
-        return Stream.concat(ledger.dirty().stream(), withdrawn).toList();
+        Stream<DirtySpan> mixed =
+                ledger.dirty().stream().flatMap(span -> amidRewinds ? span.unreadablePart().stream() : Stream.of(span));
+        return Stream.concat(mixed, withdrawn).toList();
     }
 
     private static Supplier<List<Withdrawal>> readAhead(Archive archive) {
@@ -346,8 +367,13 @@ public final class ArchiveView {
                             + nearest.time().describe())
                     .orElse("it is before the oldest time kept");
         }
-        if (ledger.dirty().stream().anyMatch(span -> span.contains(time))) {
-            return "a restore was changing the cluster then";
+        List<DirtySpan> restores =
+                ledger.dirty().stream().filter(span -> span.contains(time)).toList();
+        if (!restores.isEmpty()) {
+            return "a restore was changing the cluster then"
+                    + (restores.stream().allMatch(span -> span.isReadableAt(time))
+                            ? ", so only " + DirtySpan.READERS + " reach it"
+                            : "");
         }
         return inForce(withheldBy(AwaitedBase.in(ledger))).stream()
                 .filter(withheld -> withheld.contains(time))

@@ -2,6 +2,7 @@ package cutline.archive;
 
 import cutline.base.ClusterTime;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,20 +10,26 @@ import org.jspecify.annotations.Nullable;
  * changing it. {@code until} is {@link ClusterTime#MAX} while that lasts.
  *
  * @param only the databases and collections outside which the restore wrote no document. Null if it may have written any
+ * @param readableThrough up to here a rewind was at work among clients. The log has what they saw and wrote, so a reader who names
+ *     such a time is served. It is never offered, and never restored in place
  */
 public record DirtySpan(
         String operation,
         ClusterTime after,
         ClusterTime until,
-        @Nullable List<String> only) {
+        @Nullable List<String> only,
+        @Nullable ClusterTime readableThrough) {
     /** Of a span that a damaged version of the ledger may have held. The next backup ends it. */
     public static final String UNKNOWN_OPERATION = "unknown";
+
+    /** The commands that serve a time up to {@link #readableThrough}. */
+    public static final String READERS = "'get', 'open', and 'restore' with --id or --as";
 
     /** Every reader reads the whole ledger, and a pattern can stand for thousands of names. */
     private static final int MOST_NAMES = 200;
 
     public DirtySpan(String operation, ClusterTime after, ClusterTime until) {
-        this(operation, after, until, null);
+        this(operation, after, until, null, null);
     }
 
     /** Each of {@code names} is {@code DB} or {@code DB.COLLECTION}, and none means everything. */
@@ -30,7 +37,7 @@ public record DirtySpan(
         List<String> few = names.size() <= MOST_NAMES
                 ? names
                 : names.stream().map(name -> name.split("\\.", 2)[0]).distinct().toList();
-        return new DirtySpan(operation, after, until, few.isEmpty() || few.size() > MOST_NAMES ? null : few);
+        return new DirtySpan(operation, after, until, few.isEmpty() || few.size() > MOST_NAMES ? null : few, readableThrough);
     }
 
     /** False if all that was written to that collection in this span is its clients'. */
@@ -44,12 +51,29 @@ public record DirtySpan(
 
     /** Itself, unless it is open and began before {@code cleanAt}. */
     public DirtySpan endedAt(ClusterTime cleanAt) {
-        return isOpen() && after.isBefore(cleanAt) ? new DirtySpan(operation, after, cleanAt, only) : this;
+        return isOpen() && after.isBefore(cleanAt) ? new DirtySpan(operation, after, cleanAt, only, readableThrough) : this;
     }
 
     /** Itself, unless it is open and began before {@code unchangedAt}. */
     public DirtySpan postponedTo(ClusterTime unchangedAt) {
-        return isOpen() ? new DirtySpan(operation, after.max(unchangedAt), until, only) : this;
+        return isOpen() ? new DirtySpan(operation, after.max(unchangedAt), until, only, readableThrough) : this;
+    }
+
+    /** Of several calls, that with the latest time counts. */
+    public DirtySpan madeReadableThrough(@Nullable ClusterTime time) {
+        return time == null || (readableThrough != null && !time.isAfter(readableThrough))
+                ? this
+                : new DirtySpan(operation, after, until, only, time);
+    }
+
+    /** What is left of it for a reader who names a time. */
+    Optional<DirtySpan> unreadablePart() {
+        ClusterTime from = readableThrough == null ? after : after.max(readableThrough);
+        return from.isBefore(until) ? Optional.of(new DirtySpan(operation, from, until, only, null)) : Optional.empty();
+    }
+
+    boolean isReadableAt(ClusterTime time) {
+        return contains(time) && readableThrough != null && !time.isAfter(readableThrough);
     }
 
     public boolean isOpen() {

@@ -164,14 +164,14 @@ record RestorePlan(
 
     /** MongoDB can block only the whole cluster. */
     private String writeBlock() {
-        Duration blocked = forecast.blocked();
+        Duration blocked = forecast.blocked(request.scope());
         if (blocked != null) {
             return ", with user writes blocked for about " + Units.span(blocked) + " on the whole cluster"
                     + (request.scope().whole() ? "" : ", as clients are writing to " + request.scope())
                     + ". The block aborts running index builds";
         }
         return forecast.method() == Request.Method.REWIND
-                ? "; if a client writes to " + request.scope() + " meanwhile, writes are blocked on the whole cluster"
+                ? "; if a client writes to " + request.scope() + " meanwhile, writes are blocked on the whole cluster for the last round"
                 : "; the rest of the cluster stays live"
                         + (request.ids().isEmpty() && request.scope().as() == null
                                 ? ", unless clients keep creating a collection under a name that is being restored"
@@ -179,7 +179,7 @@ record RestorePlan(
     }
 
     BsonDocument json() {
-        Duration blocked = forecast.blocked();
+        Duration blocked = forecast.blocked(request.scope());
         HardwareBound hardware = forecast.hardware();
         Limit least = hardware == null ? null : hardware.least();
         BsonDocument others = new BsonDocument();

@@ -68,6 +68,14 @@ public final class DirtySpans {
         });
     }
 
+    /** See {@link DirtySpan#readableThrough}. */
+    public void makeReadable(String operation, ClusterTime through) {
+        update(spans -> {
+            spans.computeIfPresent(operation, (_, span) -> span.madeReadableThrough(through));
+            return spans;
+        });
+    }
+
     /** Ends the open spans, a failed restore's included, that began before {@code cleanAt}. */
     public void end(ClusterTime cleanAt) {
         update(spans -> {
@@ -106,7 +114,8 @@ public final class DirtySpans {
                 // An abandoned span is empty here, and may lie before the ledger's.
                 return namesake == null
                         ? span
-                        : span.endedAt(namesake.until().max(span.after().next()));
+                        : span.endedAt(namesake.until().max(span.after().next()))
+                                .madeReadableThrough(namesake.readableThrough());
             });
             missing.values().stream()
                     .filter(span -> span.until().isAfter(state.floor()))

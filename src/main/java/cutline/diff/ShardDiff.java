@@ -136,7 +136,7 @@ public final class ShardDiff implements AutoCloseable {
                 .filter(uuid -> !unfit.contains(uuid))
                 .filter(uuid -> documentsDiffer.test(uuid) || indexesDiffer.test(collection(uuid)))
                 .toList();
-        return new Damage(damaged.stream().mapToLong(wrong::count).sum(), damaged, List.copyOf(unfit));
+        return new Damage(damaged.stream().mapToLong(wrong::count).sum(), damaged, List.copyOf(unfit), wrongBytes());
     }
 
     public long wrongBytes() {
@@ -259,7 +259,7 @@ public final class ShardDiff implements AutoCloseable {
                     note(known.next());
                 }
                 if (known.hasNext() && known.peek().key().equals(change.key())) {
-                    note(revised(known.next(), change));
+                    revise(known.next(), change);
                 } else {
                     unknown.add(change.key(), change, change.body().length);
                 }
@@ -267,6 +267,14 @@ public final class ShardDiff implements AutoCloseable {
             unknown.flush();
             known.forEachRemaining(this::note);
             lookups.drain();
+        }
+    }
+
+    /** A key that has been put right is forgotten, so that later surveys take only as long as what is left. */
+    private void revise(SpilledRepair earlier, KeyChange change) {
+        SpilledRepair now = revised(earlier, change);
+        if (now.wrong() || !earlier.wrong()) {
+            note(now);
         }
     }
 

@@ -46,6 +46,7 @@ final class Revocations {
         if (view.withdrawnOnRecord().stream().anyMatch(withdrawal -> withdrawal.contains(time))) {
             List<String> names = chosen.names();
             view.aboutPart(withdrawal -> asked.reads(withdrawal) || withdrawal.concerns(names))
+                    .amidRewinds()
                     .groupsAt(time);
         }
     }

@@ -62,6 +62,7 @@ public final class ClusterAt {
             CacheBuilder.newBuilder().weakKeys().build();
     private final Supplier<List<Erasure>> erasures;
     private final boolean givesErased;
+    private final @Nullable ArchiveView source;
     private final Map<UUID, ErasedDocuments> erased = new ConcurrentHashMap<>();
     private final Map<Part, List<BsonDocument>> leftOut = new ConcurrentHashMap<>();
 
@@ -85,9 +86,11 @@ public final class ClusterAt {
         this.summary = summary;
         this.erasures = List::of;
         this.givesErased = false;
+        this.source = null;
     }
 
-    private ClusterAt(ClusterAt whole, Supplier<List<Erasure>> erasures, boolean givesErased) {
+    private ClusterAt(ClusterAt whole, @Nullable ArchiveView source, Supplier<List<Erasure>> erasures, boolean givesErased) {
+        this.source = source;
         this.groups = whole.groups;
         this.listing = whole.listing;
         this.summary = whole.summary;
@@ -147,6 +150,7 @@ public final class ClusterAt {
     private ClusterAt heeding(ArchiveView view) {
         return new ClusterAt(
                 this,
+                view,
                 Suppliers.memoize(() -> new Archive(view.store()).erasures().from(time())),
                 false);
     }
@@ -170,12 +174,12 @@ public final class ClusterAt {
 
     /** The same with these erasures in place of the store's. Only {@link #group} still gives their documents. */
     public ClusterAt leavingOut(List<Erasure> newErasures) {
-        return new ClusterAt(this, () -> newErasures, false);
+        return new ClusterAt(this, source, () -> newErasures, false);
     }
 
     /** For a reader that says how many it left out, which must then ask {@link #erasedFrom}, or that shows nothing. */
     public ClusterAt withErased() {
-        return new ClusterAt(this, erasures, true);
+        return new ClusterAt(this, source, erasures, true);
     }
 
     /** What is left out of {@code collection}, whether or not it was there then. */
@@ -220,6 +224,12 @@ public final class ClusterAt {
 
     public ClusterTime time() {
         return groups.time();
+    }
+
+    /** If a rewind was at work among clients at this time, the cluster as that found it. */
+    public Optional<ClusterAt> beforeRewind() {
+        return Optional.ofNullable(source)
+                .flatMap(view -> view.beforeRewindAt(time()).map(before -> of(view.ignoringWithdrawals(), before)));
     }
 
     public boolean isSharded() {

@@ -65,6 +65,11 @@ final class ReopeningRoute implements Route {
     }
 
     @Override
+    public boolean canPostponeBlock(TaskDispatcher dispatcher) {
+        return call(route -> route.canPostponeBlock(dispatcher));
+    }
+
+    @Override
     public boolean mayWrapOplog() {
         return call(Route::mayWrapOplog);
     }

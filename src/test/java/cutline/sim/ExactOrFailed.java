@@ -2,11 +2,13 @@ package cutline.sim;
 
 import cutline.archive.Outcome;
 import cutline.archive.Span;
+import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.control.DirtySpans;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.past.Name;
+import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.State;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -30,6 +33,11 @@ final class ExactOrFailed {
 
     private final Set<String> fromAnotherStore = new HashSet<>();
     private final NavigableMap<ClusterTime, String> liveChanges = new TreeMap<>();
+
+    /** The partial rewinds that have succeeded. */
+    private final Map<String, State> partial = new HashMap<>();
+
+    private final Map<String, ClusterTime> provedAt = new HashMap<>();
 
     ExactOrFailed(World world) {
         this.world = world;
@@ -60,6 +68,10 @@ final class ExactOrFailed {
                 successes.put(state.verdict().cleanAt(), restore);
                 repairs.put(state.verdict().cleanAt(), restore);
                 blockedAt.put(restore, state.block().at());
+                if (!state.request().scope().whole()) {
+                    Violation.unless(state.block().asked(), this, "%s switched among its scope's clients", restore);
+                    partial.put(restore, state);
+                }
             }
         }
     }
@@ -80,6 +92,10 @@ final class ExactOrFailed {
                 "%s changed live data at %s, outside any dirty span",
                 restore,
                 time);
+    }
+
+    void proved(String restore, ClusterTime horizon) {
+        provedAt.merge(restore, horizon, ClusterTime::max);
     }
 
     boolean hasChangedLiveData(String restore) {
@@ -125,9 +141,10 @@ final class ExactOrFailed {
 
     /** For when no restore has run, and no request has gone astray, for a while. */
     void checkAtRest() {
-        boolean mixed =
-                State.rows(world.control).value(Rows.ONLY).map(State::dirty).isPresent();
-        Violation.unless(world.cluster.blocked == mixed, this, "mixed is %b, and the write block is not", mixed);
+        Optional<Dirty> dirty = State.rows(world.control).value(Rows.ONLY).map(State::dirty);
+        boolean mixed = dirty.isPresent();
+        boolean blocked = dirty.filter(left -> left.blocked() || left.scope().whole()).isPresent();
+        Violation.unless(world.cluster.blocked == blocked, this, "mixed is %b, and the write block is not", mixed);
         Violation.unless(
                 world.control.dirtyMark().value(Rows.ONLY).isPresent() == mixed,
                 this,
@@ -136,7 +153,34 @@ final class ExactOrFailed {
         Violation.unless(world.archive.ledger().read().pins().isEmpty(), this, "a pin outlasts its restore");
     }
 
+    /** What clients wrote until a partial rewind's switch can be read, and no change of a collection's name can. */
+    void checkTimesAmidRewinds() {
+        Window readable = world.archive.view().amidRewinds().window();
+        Window logged = world.archive.viewWithDirtySpans().window();
+        partial.forEach((restore, state) -> {
+            boolean repairs = logged.contains(state.block().at()) && !readable.contains(state.block().at());
+            world.cluster
+                    .history()
+                    .subMap(state.block().at(), false, state.frozen().at(), true)
+                    .forEach((time, change) -> Violation.unless(
+                            repairs || change.restore() != null || readable.contains(time) || !logged.contains(time),
+                            this,
+                            "%s took back a write of %s, which cannot be read",
+                            restore,
+                            time));
+        });
+        liveChanges.keySet().stream().filter(world.cluster.history()::containsKey).forEach(time -> {
+            Contents before = world.cluster.history().lowerEntry(time).getValue().result();
+            boolean switches = !before.collections().keySet().equals(world.cluster.at(time).collections().keySet());
+            Violation.unless(!switches || !readable.contains(time), this, "%s can be read, within a switch", time);
+        });
+    }
+
     private void checkSuccess(ClusterTime cleanAt, String restore) {
+        if (partial.containsKey(restore) && world.cluster.hasServedClientsIn(provedAt.get(restore), cleanAt)) {
+            // After a partial restore's proof, a client's write applies on top.
+            return;
+        }
         Contents found = world.cluster.at(cleanAt);
         Contents asked = world.cluster.wantedBy(restore);
         if (!verdicts.get(restore).isSuccess()) {

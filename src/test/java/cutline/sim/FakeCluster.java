@@ -149,6 +149,11 @@ final class FakeCluster {
                 .toList();
     }
 
+    boolean hasServedClientsIn(ClusterTime after, ClusterTime through) {
+        return history.subMap(after, false, through, true).values().stream()
+                .anyMatch(change -> change.restore() == null);
+    }
+
     boolean seal(int shard, Rank rank) {
         return fences.merge(shard, rank, (old, _) -> old.outranks(rank) ? old : rank)
                 .equals(rank);

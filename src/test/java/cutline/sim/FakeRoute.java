@@ -25,9 +25,9 @@ import java.util.function.BiConsumer;
 
 /**
  * A model of both routes, with their fences, under the real leader. A load stages every collection. A rewind stages those
- * that have gone, and rewrites the rest in rounds. {@code shard} is negative in the config group.
+ * that have gone, and rewrites the rest in rounds. A {@code partial} one has clients in its scope, and blocks after its first. {@code shard} is negative in the config group.
  */
-record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, int shard, boolean rewinds)
+record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, int shard, boolean rewinds, boolean partial)
         implements Route {
     private static final String FILL = "fill";
     private static final String SURVEY = "survey ";
@@ -39,6 +39,11 @@ record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, in
 
     @Override
     public boolean blocksWrites() {
+        return !partial;
+    }
+
+    @Override
+    public boolean canPostponeBlock(TaskDispatcher dispatcher) {
         return true;
     }
 
@@ -54,6 +59,15 @@ record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, in
         if (rewinds) {
             build(dispatcher, blockedAt);
         }
+        return swaps();
+    }
+
+    @Override
+    public Optional<List<Swap>> replan(TaskDispatcher dispatcher) {
+        return dispatcher.state().block().isLate() ? Optional.of(swaps()) : Optional.empty();
+    }
+
+    private List<Swap> swaps() {
         Contents now = target.read();
         Map<Name, UUID> others = target.collections(_ -> true);
         others.keySet().removeIf(Name::inStaging);
@@ -93,7 +107,7 @@ record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, in
 
     @Override
     public Optional<String> laterWrite(TaskDispatcher dispatcher) {
-        return rewinds
+        return rewinds && !partial
                 ? Switch.laterWrite(
                         target,
                         taskArguments.require(SURVEY + round(dispatcher)).horizon(),
@@ -156,6 +170,9 @@ record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, in
     private void rewriteUntilExact(TaskDispatcher dispatcher) {
         List<UUID> kept = kept();
         for (int round = round(dispatcher); ; round++) {
+            if (partial && round > 0) {
+                dispatcher.blockWrites();
+            }
             Order order = taskArguments.fix(SURVEY + round, () -> {
                 ClusterTime horizon = target.now();
                 target.awaitMajority();
@@ -163,6 +180,7 @@ record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, in
             });
             dispatcher.run(SURVEY + round);
             if (round > 0 && wrong(order, 0).isEmpty() && wrong(order, 1).isEmpty()) {
+                world.exactOrFailed.proved(target.restore(), order.horizon());
                 return;
             }
             if (round == LAST_ROUND) {

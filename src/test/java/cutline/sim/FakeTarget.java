@@ -139,7 +139,7 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
                 .findFirst());
     }
 
-    /** The fake route always blocks writes, and puts back no single documents. */
+    /** The fake route always blocks writes in the end, and puts back no single documents. */
     @Override
     public Optional<String> clientWriteSince(ClusterTime time, Set<UUID> collections) {
         return Optional.empty();
@@ -160,7 +160,7 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
 
     @Override
     public boolean isInUseSince(ClusterTime time, Set<UUID> collections) {
-        return false;
+        return true;
     }
 
     @Override

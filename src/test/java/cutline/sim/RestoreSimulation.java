@@ -39,6 +39,7 @@ public final class RestoreSimulation {
 
     private final World world;
     private final ExactOrFailed exactOrFailed;
+    private final Scope ofRewinds;
     private final List<String> restores = new ArrayList<>();
     private int commands;
     private boolean storming = true;
@@ -47,12 +48,22 @@ public final class RestoreSimulation {
     public static final class Seeds implements LongConsumer {
         @Override
         public void accept(long seed) {
-            RestoreSimulation simulation = new RestoreSimulation(seed);
+            RestoreSimulation simulation = new RestoreSimulation(seed, Scope.EVERYTHING);
             simulation.world.run(simulation::run);
         }
     }
 
-    private RestoreSimulation(long seed) {
+    /** Its rewinds are partial, and begin while clients write to their scope. */
+    public static final class AmongClients implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            RestoreSimulation simulation = new RestoreSimulation(seed, new Scope(List.of("db"), null));
+            simulation.world.run(simulation::run);
+        }
+    }
+
+    private RestoreSimulation(long seed, Scope ofRewinds) {
+        this.ofRewinds = ofRewinds;
         this.world = new World(seed);
         this.exactOrFailed = world.exactOrFailed;
     }
@@ -156,8 +167,9 @@ public final class RestoreSimulation {
         world.cluster.want(id, time);
         restores.add(id);
         StoreAddress from = method == Request.Method.LOAD && world.strikes(0.5) ? ANOTHER_STORE : null;
+        Scope scope = method == Request.Method.REWIND ? ofRewinds : Scope.EVERYTHING;
         Request request = new Request(
-                time, from, Scope.EVERYTHING, method, List.of(), false, false, world.strikes(0.5), List.of());
+                time, from, scope, method, List.of(), false, false, world.strikes(0.5), List.of());
         return new Operation(id, Operation.Kind.RESTORE, "client", world.now(), Records.toDocument(request), null);
     }
 
@@ -210,6 +222,7 @@ public final class RestoreSimulation {
         requireDone(this::backup);
         exactOrFailed.check();
         restores.stream().filter(world.oneOperationAtATime.admitted()::contains).forEach(exactOrFailed::checkEnded);
+        exactOrFailed.checkTimesAmidRewinds();
     }
 
     private void requireDone(Supplier<Operation> operations) {

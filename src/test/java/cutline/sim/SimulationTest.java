@@ -71,6 +71,12 @@ class SimulationTest {
     }
 
     @Test
+    void everySeedOfRewindsAmongClientsKeepsThem() {
+        assertThat(failures(new RestoreSimulation.AmongClients(), FIRST, FIRST + SEEDS / 4))
+                .isEmpty();
+    }
+
+    @Test
     void everySeedOfCopiesOldDisksAndWrongClocksKeepsThem() {
         assertThat(failures(new HistorySimulation.Seeds(), FIRST, FIRST + SEEDS / 2))
                 .isEmpty();
@@ -222,6 +228,7 @@ class SimulationTest {
                         new Simulation.SlowSeals(),
                         new Simulation.Abandoning(),
                         new RestoreSimulation.Seeds(),
+                        new RestoreSimulation.AmongClients(),
                         new HistorySimulation.Seeds(),
                         new MoveSimulation.Seeds(),
                         new StandbySimulation.Seeds(),

@@ -45,6 +45,7 @@ public record DesiredState(
         Map<Name, Planned> collections = new TreeMap<>();
         Map<Name, CollectionAt> scripts = new TreeMap<>();
         Map<Name, ViewAt> views = new TreeMap<>();
+        RewindHolds holds = new RewindHolds(past);
         for (CollectionAt collection :
                 past.collections((db, name) -> scope.place(new Name(db, name)).isPresent())) {
             scope.place(new Name(collection.db(), collection.name())).ifPresent(name -> {
@@ -53,7 +54,7 @@ public record DesiredState(
                     scripts.put(name, collection);
                 } else {
                     List<Chunk> ranges = targetIsSharded ? ranges(collection, placement) : List.of();
-                    collections.put(name, new Planned(name, collection, ranges));
+                    collections.put(name, new Planned(name, holds.takenOff(collection), ranges));
                 }
             });
         }

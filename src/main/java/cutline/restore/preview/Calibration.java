@@ -12,6 +12,7 @@ import cutline.control.Result;
 import cutline.control.Row;
 import cutline.hardware.Limit.Resource;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -105,8 +106,11 @@ public record Calibration(
     }
 
     private static Effort correction(Effort expected, RestoreSummary restore, double weight) {
+        // A partial rewind changes most of its data with no block.
+        boolean partlyBlocked = Ascii.equalsIgnoreCase(restore.method(), Request.Method.REWIND.name())
+                && !restore.scope().equals(Scope.EVERYTHING.toString());
         double live =
-                restore.blocked() == null ? expected.live() : restore.blocked().toSeconds() - BLOCK_SLACK_SECONDS;
+                restore.blocked() == null || partlyBlocked ? expected.live() : restore.blocked().toSeconds() - BLOCK_SLACK_SECONDS;
         Factors beside =
                 fit(expected.overhead(), expected.bulk(), restore.took().toMillis() / 1000.0 - live, weight);
         Factors whileLive = fit(expected.liveOverhead(), expected.liveBulk(), live, weight);

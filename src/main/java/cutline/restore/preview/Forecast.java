@@ -3,6 +3,7 @@ package cutline.restore.preview;
 import cutline.control.Expectation;
 import cutline.past.Name;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +66,11 @@ public record Forecast(
     }
 
     /** For how long user writes would be blocked, if at all. */
-    public @Nullable Duration blocked() {
-        return blocks ? expected.live() : null;
+    public @Nullable Duration blocked(Scope scope) {
+        if (!blocks) {
+            return null;
+        }
+        return method == Request.Method.REWIND && !scope.whole() ? expected.inLastRound() : expected.live();
     }
 
     public Expectation forRestore(String id) {

@@ -159,14 +159,14 @@ public final class Preview {
         if (rewind.inUse() && !desired.scope().whole()) {
             return alsoBecause(
                     anew,
-                    "clients are writing to " + desired.scope() + ", so a rewind would have to block"
-                            + " writes on the whole cluster; --method rewind would take " + against(inPlace, anew));
+                    "clients are writing to " + desired.scope() + ", so a rewind could not be undone"
+                            + " exactly; --method rewind would take " + against(inPlace, anew));
         }
         String other = anew.method() == Method.FILES ? "writing the files" : "a load";
         return inPlace.because(other + " would take " + against(anew, inPlace));
     }
 
-    /** Blocking the whole cluster's writes for a part of it is still the operator's choice. */
+    /** Taking back writes that the rewind's own undo would lack is still the operator's choice. */
     private Forecast rewindForLackOfRoom(Consumer<Method> check, Refused noRoom) {
         Rewind rewind;
         try {
@@ -177,7 +177,7 @@ public final class Preview {
         }
         if (rewind.inUse() && !desired.scope().whole()) {
             throw new Refused(
-                    noRoom.getMessage() + "; --method rewind would fit, and block writes on the whole cluster");
+                    noRoom.getMessage() + "; --method rewind would fit, and take back what clients write meanwhile");
         }
         return rewind.forecast().because(String.valueOf(noRoom.getMessage()));
     }

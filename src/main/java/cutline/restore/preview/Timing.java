@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import cutline.control.Effort;
 import java.time.Duration;
@@ -56,6 +57,11 @@ public record Timing(Map<Work, Double> seconds) {
     /** While live data is changing. */
     Duration live() {
         return duration(Work::isLive);
+    }
+
+    /** Of that, what a partial rewind leaves for the write block. */
+    Duration inLastRound() {
+        return Comparators.min(live(), duration(work -> work == Work.SWITCHING).plusSeconds(1));
     }
 
     Duration beforeBytes() {

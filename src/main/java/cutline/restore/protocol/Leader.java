@@ -156,8 +156,10 @@ public final class Leader {
     }
 
     private void enterBlocking(boolean blocking) {
+        boolean postponed = blocking && !route.blocksWrites() && route.canPostponeBlock(dispatcher);
         if (blocking && !route.blocksWrites()) {
-            heldLease.post("clients are writing to " + scope() + ", so user writes will be blocked for the switch");
+            heldLease.post("clients are writing to " + scope() + ", so user writes will be blocked for the "
+                    + (postponed ? "last round" : "switch"));
             route.requireBlockable(dispatcher);
         }
         if (blocking && WayBack.isWanted(state())) {
@@ -168,8 +170,8 @@ public final class Leader {
             clients.awaitPreparedTransactions();
         }
         boolean leftBlocked = state().isLeftBlocked();
-        boolean asked = blocking || leftBlocked;
-        State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null);
+        boolean asked = (blocking && !postponed) || leftBlocked;
+        State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null, postponed ? true : null);
         leadership.advance(state -> state.with(block).in(Phase.BLOCKING));
     }
 
@@ -179,7 +181,7 @@ public final class Leader {
      */
     private boolean needsQuietScope() {
         return state().canLeaveMixture()
-                && !state().block().asked()
+                && !state().block().isDue()
                 && (!scope().isOneCollection()
                         || (WayBack.isWanted(state())
                                 && writableHistory.get().archive().isPresent()));

@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import cutline.archive.DirtySpan;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.LateMember;
@@ -44,6 +45,10 @@ final class Remarks {
                         : replacedAny
                                 ? "The moment just before it was not confirmed as restorable."
                                 : "It replaced no collection.");
+        if (lostWrite.isPresent() && state.hasRewoundAmongClients()) {
+            remarks.add("What clients wrote while it rewound is at the times up to "
+                    + Objects.requireNonNull(state.frozen()).at() + ", which 'history' lists, and only " + DirtySpan.READERS + " reach.");
+        }
         return String.join(" ", remarks);
     }
 

@@ -39,6 +39,14 @@ public interface Route {
     /** Refuses if a block, which the route itself does not need, would have to wait for another client's long command. */
     default void requireBlockable(TaskDispatcher dispatcher) {}
 
+    /**
+     * Whether {@link #change} has more than a moment's work, and can do most of it among clients. If the block is then {@linkplain
+     * State.Block#isDue due}, it must ask for it, and prove its work afterwards.
+     */
+    default boolean canPostponeBlock(TaskDispatcher dispatcher) {
+        return false;
+    }
+
     /** Whether {@link #change} can write so much that an oplog loses what came before. */
     default boolean mayWrapOplog() {
         return false;

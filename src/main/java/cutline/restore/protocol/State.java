@@ -41,13 +41,29 @@ public record State(
      * @param asked this restore has asked for a block
      * @param since when it asked; the server then waits for open transactions, while new writes already fail
      * @param at the last moment before anything live changes
+     * @param postponed true if clients are writing to the scope, and the route is to ask for the block when little is left to do
      */
     public record Block(
             boolean byOperator,
             boolean asked,
             ClusterTime since,
-            @Nullable ClusterTime at) {
+            @Nullable ClusterTime at,
+            @Nullable Boolean postponed) {
         public static final Block NONE = new Block(false, false, ClusterTime.MIN, null);
+
+        public Block(boolean byOperator, boolean asked, ClusterTime since, @Nullable ClusterTime at) {
+            this(byOperator, asked, since, at, null);
+        }
+
+        /** Whether the restore must not switch without the block. */
+        public boolean isDue() {
+            return asked || Boolean.TRUE.equals(postponed);
+        }
+
+        /** Whether it was asked for after live data had begun to change. */
+        public boolean isLate() {
+            return at != null && since.isAfter(at);
+        }
 
         /** Both times are whole seconds, and lifting the block takes a moment. */
         Duration longestIfOverAt(ClusterTime cleanAt) {
@@ -55,7 +71,7 @@ public record State(
         }
 
         Block at(ClusterTime time) {
-            return new Block(byOperator, asked, since, time);
+            return new Block(byOperator, asked, since, time, postponed);
         }
     }
 
@@ -157,6 +173,11 @@ public record State(
     /** Single documents change in one transaction, and a copy replaces nothing. */
     boolean canLeaveMixture() {
         return !isOneTransaction() && !isCopy();
+    }
+
+    /** Whether it is a rewind that has begun to change live data with no block. */
+    boolean hasRewoundAmongClients() {
+        return request.method() == Request.Method.REWIND && frozen != null && (!block.asked() || block.isLate());
     }
 
     boolean isOneTransaction() {

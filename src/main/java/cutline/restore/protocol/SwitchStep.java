@@ -20,6 +20,8 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
 
     private static final int MOST_TRIES = 5;
 
+    private static final String UNTIL_BLOCKED = "until writes were blocked";
+
     private static final String MOVED =
             "every document is restored, but a client's movePrimary copied collections during"
                     + " the switch, and nothing proves the copies exact; for that proof, restore again";
@@ -83,7 +85,11 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
 
     private Optional<String> lostWrite(Switch swaps) {
         // Only clients' changes to the scope make a route ask for the block after that time.
-        boolean blockedLate = leadership.state().block().since().isAfter(blockedAt);
+        boolean blockedLate = leadership.state().block().isLate();
+        if (blockedLate && leadership.state().hasRewoundAmongClients()) {
+            // A search would read all that it has rewritten, while writes are blocked.
+            return Optional.of(UNTIL_BLOCKED);
+        }
         // Unblocked, a rewind may have overwritten a definition without seeing it.
         Set<UUID> exposed = leadership.state().block().asked() ? swaps.switchedOut() : swaps.formerlyLive();
         List<Optional<String>> found = sideBySide(
@@ -91,7 +97,7 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
                 () -> route.lostDefinition(blockedAt, exposed));
         return found.getFirst()
                 .or(found::getLast)
-                .or(() -> Optional.of("until writes were blocked").filter(_ -> blockedLate));
+                .or(() -> Optional.of(UNTIL_BLOCKED).filter(_ -> blockedLate));
     }
 
     /** The leader blocks writes if it sees a client at work, but one can begin after that, or pass the block. */

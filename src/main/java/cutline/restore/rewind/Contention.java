@@ -8,8 +8,8 @@ import cutline.restore.route.RestoreContext;
 import java.time.Duration;
 
 /**
- * While writes go on, clients can keep one document so busy that no transaction with it ever commits. Such a batch is left
- * to the next round, which blocks writes. Threads may share it.
+ * While writes go on, clients can keep one document so busy that no transaction with it ever commits. Such a document is left
+ * to a later round, the last of which blocks writes. Threads may share it.
  */
 public final class Contention {
     private static final Duration PATIENCE = Duration.ofSeconds(5);

@@ -147,6 +147,11 @@ public final class RewindRoute implements Route {
     }
 
     @Override
+    public boolean canPostponeBlock(TaskDispatcher dispatcher) {
+        return rounds(dispatcher).hasMuchToRewrite();
+    }
+
+    @Override
     public boolean mayWrapOplog() {
         return true;
     }
@@ -179,7 +184,9 @@ public final class RewindRoute implements Route {
 
     private Optional<List<Swap>> latestPlan(TaskDispatcher dispatcher) {
         int last = rounds(dispatcher).current();
-        if (renamed(dispatcher).isEmpty()
+        // A collection that clients made before a late block goes, as their other writes have.
+        if (!dispatcher.state().block().isLate()
+                && renamed(dispatcher).isEmpty()
                 && IntStream.rangeClosed(rounds(dispatcher).planned() + 1, last)
                         .allMatch(round -> stagings.in(round).isEmpty())) {
             return Optional.empty();

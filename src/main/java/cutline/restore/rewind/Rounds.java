@@ -10,6 +10,7 @@ import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.PastTheBlock;
+import cutline.restore.protocol.State;
 import cutline.restore.protocol.TaskArguments;
 import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.protocol.TaskDispatcher;
@@ -44,6 +45,10 @@ record Rounds(
         Stagings stagings) {
     private static final long LONGEST_WATCH_SECONDS = 30;
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+    private static final int MOST_ROUNDS_AMONG_CLIENTS = 12;
+
+    /** A round that leaves more than this share of its documents shows clients who nearly keep up with the rewind. */
+    private static final double GAINING = 0.8;
 
     void run() {
         int round = current();
@@ -66,6 +71,10 @@ record Rounds(
         return switch (state) {
             case SURVEYING -> surveyAndStage(round, job.target()::now) ? RoundState.SURVEYING : RoundState.JUDGING;
             case JUDGING -> facts(round).verdict();
+            case BLOCKING -> {
+                dispatcher.blockWrites();
+                yield RoundState.SURVEYING;
+            }
             case QUIETING -> stopWritersOrLoad(round) ? RoundState.REWRITING : RoundState.SURVEYING;
             case REWRITING -> {
                 rewrite(round);
@@ -89,15 +98,60 @@ record Rounds(
                 isLoadOrdered(round),
                 firstRewrittenBefore(round).isPresent(),
                 !damage(round).collections().isEmpty(),
-                hasBegunRewriting(round));
+                hasBegunRewriting(round),
+                writes(round));
     }
 
-    /** The number that it would have if none had gone to staging, which a client's moves can call for any number of times. */
+    private RoundState.Writes writes(int round) {
+        State.Block block = dispatcher.state().block();
+        if (isUnderBlock(round)) {
+            return RoundState.Writes.BLOCKED;
+        }
+        if (!block.asked() && isGaining(round)) {
+            return RoundState.Writes.BEING_OUTRUN;
+        }
+        return block.isDue() ? RoundState.Writes.TO_BE_BLOCKED : RoundState.Writes.OPEN;
+    }
+
+    private boolean isUnderBlock(int round) {
+        State.Block block = dispatcher.state().block();
+        return block.asked() && !horizon(round).isBefore(block.since());
+    }
+
+    /** A round that staged, or that clients kept from deleting, says nothing about that. */
+    private boolean isGaining(int round) {
+        return isLong(round)
+                && round - planned() < MOST_ROUNDS_AMONG_CLIENTS
+                && (!dispatcher.hasStarted(Task.rewrite(round - 1).name())
+                        || damage(round).documents() < GAINING * damage(round - 1).documents());
+    }
+
+    private boolean isLong(int round) {
+        return !dispatcher.saved(Task.survey(round).name(), Damage.class).stream()
+                .allMatch(Damage::isSlight);
+    }
+
+    /** Before the first rewrite: whether the latest survey leaves some shard more than a moment's work. */
+    boolean hasMuchToRewrite() {
+        return IntStream.rangeClosed(1, current())
+                .filter(round -> dispatcher.hasStarted(Task.survey(round).name()))
+                .max()
+                .stream()
+                .anyMatch(this::isLong);
+    }
+
+    private void announceAnotherRound(int round, String how) {
+        job.heldLease()
+                .post(damage(round).documents() + " documents changed during the rewind; going round again, " + how);
+    }
+
+    /** The number that it would have if none had gone to staging, which a client's moves can call for any number of times, or gone round again among clients. */
     private int withoutStaging(int round) {
         int planned = planned();
         long lost = IntStream.range(planned + 1, round)
                 .filter(earlier -> isLoadOrdered(earlier)
-                        || dispatcher.hasStarted(Task.fill(earlier).name()))
+                        || dispatcher.hasStarted(Task.fill(earlier).name())
+                        || (firstRewrittenBefore(earlier).isPresent() && !isUnderBlock(earlier)))
                 .count();
         return Task.FIRST_BLOCKED_ROUND + round - planned - (int) lost;
     }
@@ -313,10 +367,12 @@ record Rounds(
         Order order = rewriteOrder(round);
         Damage damage = damage(round);
         if (firstRewrittenBefore(round).isPresent()) {
-            job.heldLease()
-                    .post(damage.documents() + " documents changed during the rewind; going round again, with user"
-                            + " writes blocked");
-            dispatcher.blockWrites();
+            if (isUnderBlock(round)) {
+                announceAnotherRound(round, "with user writes blocked");
+                dispatcher.blockWrites();
+            } else {
+                announceAnotherRound(round, "while clients write");
+            }
         }
         try {
             return stopWriters(order, damage);

@@ -56,10 +56,13 @@ final class Transactions {
             });
             if (committed) {
                 insertVerbatim(collection, batch);
+            } else if (batch.size() > 1) {
+                // Only the busy documents are left for the block.
+                renewInHalves(collection, batch);
             }
         } catch (Rejected rejected) {
             if (rejected.code() == ErrorCodes.TOO_LARGE_FOR_CACHE && batch.size() > 1) {
-                Lists.partition(batch, Math.ceilDiv(batch.size(), 2)).forEach(half -> renew(collection, half));
+                renewInHalves(collection, batch);
             } else if (rejected.code() == ErrorCodes.DUPLICATE_KEY) {
                 // A client has taken a unique value since the survey. The next one finds both documents wrong.
                 heldLease.post("left a batch for the next round: " + rejected.getMessage());
@@ -67,6 +70,10 @@ final class Transactions {
                 throw rejected;
             }
         }
+    }
+
+    private void renewInHalves(CollectionPair collection, List<Repair> batch) {
+        Lists.partition(batch, Math.ceilDiv(batch.size(), 2)).forEach(half -> renew(collection, half));
     }
 
     /**

@@ -16,6 +16,7 @@ import cutline.control.RestoreSummary;
 import cutline.control.Silence;
 import cutline.hardware.DiskRates;
 import cutline.hardware.Hardware;
+import cutline.restore.plan.Scope;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Timing.Work;
 import java.time.Duration;
@@ -139,7 +140,7 @@ class CalibrationTest {
         Expectation expected =
                 new Expectation("r", modelled(bulk).effort(), Duration.ZERO, Duration.ZERO, Duration.ZERO, null);
         return new RestoreSummary(
-                "",
+                Scope.EVERYTHING.toString(),
                 method,
                 null,
                 "",

@@ -2,6 +2,7 @@ package cutline.restore.rewind;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.restore.rewind.RoundState.Writes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +23,24 @@ class RoundStateTest {
     })
     void aRoundIsJudgedByItsRows(
             int round, boolean load, boolean rewritten, boolean damaged, boolean begun, RoundState next) {
-        assertThat(new RoundState.Facts(round, load, rewritten, damaged, begun).verdict())
+        assertThat(new RoundState.Facts(round, load, rewritten, damaged, begun, Writes.BLOCKED).verdict())
+                .isEqualTo(next);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // writes, rewritten earlier, damaged, rewrite begun
+        "TO_BE_BLOCKED, false, true, false, QUIETING", // The long round comes before the block.
+        "BEING_OUTRUN, true, true, false, QUIETING",
+        "TO_BE_BLOCKED, true, true, false, BLOCKING",
+        "TO_BE_BLOCKED, true, false, false, BLOCKING", // Its clients may be writing to what is loaded.
+        "TO_BE_BLOCKED, true, true, true, REWRITING",
+        "OPEN, true, true, false, BLOCKING",
+        "OPEN, true, false, false, CONFIRMING"
+    })
+    void amongClientsOnlyTheLastRoundIsBlocked(
+            Writes writes, boolean rewritten, boolean damaged, boolean begun, RoundState next) {
+        assertThat(new RoundState.Facts(4, false, rewritten, damaged, begun, writes).verdict())
                 .isEqualTo(next);
     }
 
