@@ -111,6 +111,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [A plan within a budget](plan-within-a-budget.md) | How is a restore planned without reading every index? |
 | [What a restore does before its data work](before-the-data-work.md) | What must happen before the first byte? |
 | [Patterns and `--except`](leaving-things-out.md) | What do `--except` and patterns mean? |
+| [A rewind among clients](rewind-among-clients.md) | How does a large partial rewind stop nobody else, and lose no write? |
 | [Evidence of a restore](evidence-of-a-restore.md) | What does a drill leave to show? |
 | [Samples that cost the same at any size](bounded-samples.md) | How much disk will a restore need, and what may finding out cost? |
 | [Placing data by its bytes](placement-by-bytes.md) | Which shard of the target gets what? |

@@ -15,3 +15,4 @@ undoing once it has planned. If it finds one it blocks, and takes that time agai
 they are often the damage. A client that begins after the second look is not stopped, but is found afterwards, and the result says so.
 
 The cost falls on a restore whose scope is in use: every write of the cluster fails with error 371 during the switch.
+A large rewind [blocks only its last round](rewind-among-clients.md).

@@ -553,6 +553,7 @@ documents. During half of the restores the four clients and the chunk moves go o
 |---|---|
 | `in_a_row` | Each backup is asked for the moment that the last has answered, and some are cancelled as their workers start |
 | `cut_off_backup` | An agent loses the store just before or after it begins a copy, or writes the outcome |
+| `busy_rewind` | One collection of 24,000 damaged documents is rewound while a client inserts there. `get` must find an insert that was taken back, at its own time |
 | `recent_rewind` | The last seconds are rewound, with no restore or full backup between, so that shards read their primaries' snapshots |
 | `move_in_rewind` | Chunks are moved by hand without pause, mostly those of the collection with a collation, and mostly from the moment that writes are blocked |
 | `index_kinds`, `defer_indexes` | Text, geo, wildcard and collated indexes are added and restored by files, the second time with `--defer-indexes` |

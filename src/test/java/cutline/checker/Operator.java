@@ -7,6 +7,7 @@ import com.google.common.base.Preconditions;
 import cutline.checker.act.Backups;
 import cutline.checker.act.BadDeploys;
 import cutline.checker.act.ConfigRebuilds;
+import cutline.checker.act.BusyRewinds;
 import cutline.checker.act.Delays;
 import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
@@ -120,6 +121,7 @@ record Operator(
         CANCEL_UNDO,
         BREAK_UNDO,
         RECENT_REWIND,
+        BUSY_REWIND,
         SEARCH,
         FORGET,
         PATTERNS,
@@ -180,6 +182,7 @@ record Operator(
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);
             case RECENT_REWIND -> restores.ofTheLastSeconds(dice);
+            case BUSY_REWIND -> new BusyRewinds(restores).rewind(dice);
             case FILES -> restores.whole("files", dice);
             case INDEX_KINDS -> restores.withEveryKindOfIndex(false, dice);
             case DEFER_INDEXES -> restores.withEveryKindOfIndex(true, dice);

@@ -25,6 +25,7 @@ public final class Verdict {
         Verdict verdict = new Verdict();
         new DataRules(history, verdict).check();
         new RestoreRules(history, verdict).check();
+        new BusyRewindRules(history, verdict).check();
         new SwapRules(history, verdict).check();
         new UndoRules(history, verdict).check();
         new RebuildRules(history, verdict).check();
