@@ -58,7 +58,12 @@ public final class ArchiveView {
     /** Reads each group when it is first asked for, and all of them for the window. */
     static ArchiveView onDemand(Archive archive, LedgerState ledger) {
         return new ArchiveView(
-                archive, ledger, unread(archive, ledger), Suppliers.memoize(archive.withdrawals()::read), _ -> true, false);
+                archive,
+                ledger,
+                unread(archive, ledger),
+                Suppliers.memoize(archive.withdrawals()::read),
+                _ -> true,
+                false);
     }
 
     /** Whether a log may yet reach {@code time}. That of a removed shard stays behind for ever. */
@@ -79,7 +84,8 @@ public final class ArchiveView {
                                 : member)
                         .toList(),
                 withdrawals,
-                heeded, amidRewinds);
+                heeded,
+                amidRewinds);
     }
 
     /**
@@ -97,12 +103,14 @@ public final class ArchiveView {
                 ledger,
                 members,
                 Suppliers.memoize(() -> LaterNames.addedTo(withdrawals.get(), this)),
-                heeded.and(concerns).and(each -> !each.isForDamage()), amidRewinds);
+                heeded.and(concerns).and(each -> !each.isForDamage()),
+                amidRewinds);
     }
 
     /** The same for a reader of single documents, who is refused by each one that is in doubt. */
     public ArchiveView aboutDocumentsOf(List<String> names) {
-        return new ArchiveView(archive, ledger, members, withdrawals, heeded.and(each -> !each.isForSingleDocuments()), true)
+        return new ArchiveView(
+                        archive, ledger, members, withdrawals, heeded.and(each -> !each.isForSingleDocuments()), true)
                 .about(names);
     }
 
@@ -141,7 +149,12 @@ public final class ArchiveView {
      */
     public ArchiveView asLogged() {
         return new ArchiveView(
-                archive, ledger.withDirty(List.of()), members, withdrawals, heeded.and(each -> each.cause() != null), amidRewinds);
+                archive,
+                ledger.withDirty(List.of()),
+                members,
+                withdrawals,
+                heeded.and(each -> each.cause() != null),
+                amidRewinds);
     }
 
     /** The withdrawals that cover a time which has not expired, each with its end as it stands now. */

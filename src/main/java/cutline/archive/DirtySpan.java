@@ -37,7 +37,8 @@ public record DirtySpan(
         List<String> few = names.size() <= MOST_NAMES
                 ? names
                 : names.stream().map(name -> name.split("\\.", 2)[0]).distinct().toList();
-        return new DirtySpan(operation, after, until, few.isEmpty() || few.size() > MOST_NAMES ? null : few, readableThrough);
+        return new DirtySpan(
+                operation, after, until, few.isEmpty() || few.size() > MOST_NAMES ? null : few, readableThrough);
     }
 
     /** False if all that was written to that collection in this span is its clients'. */
@@ -51,7 +52,9 @@ public record DirtySpan(
 
     /** Itself, unless it is open and began before {@code cleanAt}. */
     public DirtySpan endedAt(ClusterTime cleanAt) {
-        return isOpen() && after.isBefore(cleanAt) ? new DirtySpan(operation, after, cleanAt, only, readableThrough) : this;
+        return isOpen() && after.isBefore(cleanAt)
+                ? new DirtySpan(operation, after, cleanAt, only, readableThrough)
+                : this;
     }
 
     /** Itself, unless it is open and began before {@code unchangedAt}. */

@@ -171,7 +171,8 @@ record RestorePlan(
                     + ". The block aborts running index builds";
         }
         return forecast.method() == Request.Method.REWIND
-                ? "; if a client writes to " + request.scope() + " meanwhile, writes are blocked on the whole cluster for the last round"
+                ? "; if a client writes to " + request.scope()
+                        + " meanwhile, writes are blocked on the whole cluster for the last round"
                 : "; the rest of the cluster stays live"
                         + (request.ids().isEmpty() && request.scope().as() == null
                                 ? ", unless clients keep creating a collection under a name that is being restored"

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param unfit those that only staging can make exact; they are not counted in the rest
  * @param bytes of the wrong documents as they must be; null if they have not been looked up, or an earlier release has
  */
-public record Damage(long documents, List<UUID> collections, List<UUID> unfit, @Nullable Long bytes) {
+public record Damage(
+        long documents,
+        List<UUID> collections,
+        List<UUID> unfit,
+        @Nullable Long bytes) {
     private static final int DOCUMENTS_IN_A_MOMENT = 5000;
     private static final int BYTES_IN_A_MOMENT = 16 << 20;
 
@@ -38,7 +42,8 @@ public record Damage(long documents, List<UUID> collections, List<UUID> unfit, @
         return new Damage(
                 documents,
                 collections.stream().filter(wanted).toList(),
-                unfit.stream().filter(wanted).toList(), bytes);
+                unfit.stream().filter(wanted).toList(),
+                bytes);
     }
 
     public static Damage total(List<Damage> shards) {
@@ -53,6 +58,10 @@ public record Damage(long documents, List<UUID> collections, List<UUID> unfit, @
                         .distinct()
                         .toList(),
                 unfit,
-                shards.stream().map(Damage::bytes).filter(Objects::nonNull).reduce(Long::sum).orElse(null));
+                shards.stream()
+                        .map(Damage::bytes)
+                        .filter(Objects::nonNull)
+                        .reduce(Long::sum)
+                        .orElse(null));
     }
 }

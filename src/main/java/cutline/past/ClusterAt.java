@@ -89,7 +89,8 @@ public final class ClusterAt {
         this.source = null;
     }
 
-    private ClusterAt(ClusterAt whole, @Nullable ArchiveView source, Supplier<List<Erasure>> erasures, boolean givesErased) {
+    private ClusterAt(
+            ClusterAt whole, @Nullable ArchiveView source, Supplier<List<Erasure>> erasures, boolean givesErased) {
         this.source = source;
         this.groups = whole.groups;
         this.listing = whole.listing;

@@ -42,6 +42,7 @@ import cutline.restore.preflight.TargetFit;
 import cutline.restore.preview.Calibration;
 import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Acceptance;
+import cutline.restore.protocol.Backlog;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.RestoreFinisher;
@@ -74,6 +75,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What commands and agents do about restores without holding a lease. {@code archives} opens a store and keeps it open. */
 public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
+    private static final long USUAL_LAG_SECONDS = 10;
+
     private static final Duration AGENT_PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration AGENTS_START_WITHIN = Duration.ofSeconds(15);
@@ -213,7 +216,18 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
                     return Rewindable.check(request, source, desired);
-                });
+                },
+                () -> backlogBeside(request, source, hosts));
+    }
+
+    private Duration backlogBeside(Request request, ArchiveView source, Hosts hosts) {
+        long now = clock.now().getEpochSecond();
+        return request.from() != null
+                ? Duration.ZERO
+                : new Backlog(new MongoTarget(hosts), request)
+                        .standInForThePresent(source, ClusterTime.of(now - USUAL_LAG_SECONDS, 0))
+                        .map(newest -> Duration.ofSeconds(now - newest.seconds()))
+                        .orElse(Duration.ZERO);
     }
 
     /** Sets the cluster against what {@code request} would leave, so without what has been erased since. */

@@ -162,7 +162,8 @@ public final class ShardRehearsal {
                 Calibration.NONE,
                 _ -> false,
                 List::of,
-                () -> present(view));
+                () -> present(view),
+                () -> Duration.ZERO);
         Forecast best = preview.best(_ -> {});
         return String.format(
                 "%s of %,d documents, as %s",

@@ -34,8 +34,8 @@ final class RewindAmongWritersIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Rewinding.backedUp(
-                LAB.sandbox(ClusterSpec.sharded(1).members(1).testCommands()));
+        sandbox =
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(1).members(1).testCommands()));
         shop = Rewinding.in(sandbox, "shop");
         orders = shop.collection("orders");
         shop.admin("{shardCollection: 'shop.orders', key: {_id: 1}}");
@@ -87,7 +87,10 @@ final class RewindAmongWritersIT {
                         .succeeded()
                         .out())
                 .contains("\"price\": 7");
-        assertThat(sandbox.cli().run("history", "shop.orders", "--id", "1").succeeded().out())
+        assertThat(sandbox.cli()
+                        .run("history", "shop.orders", "--id", "1")
+                        .succeeded()
+                        .out())
                 .contains(amid.seconds() + ",");
     }
 

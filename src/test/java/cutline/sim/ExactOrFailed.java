@@ -143,7 +143,8 @@ final class ExactOrFailed {
     void checkAtRest() {
         Optional<Dirty> dirty = State.rows(world.control).value(Rows.ONLY).map(State::dirty);
         boolean mixed = dirty.isPresent();
-        boolean blocked = dirty.filter(left -> left.blocked() || left.scope().whole()).isPresent();
+        boolean blocked =
+                dirty.filter(left -> left.blocked() || left.scope().whole()).isPresent();
         Violation.unless(world.cluster.blocked == blocked, this, "mixed is %b, and the write block is not", mixed);
         Violation.unless(
                 world.control.dirtyMark().value(Rows.ONLY).isPresent() == mixed,
@@ -158,7 +159,8 @@ final class ExactOrFailed {
         Window readable = world.archive.view().amidRewinds().window();
         Window logged = world.archive.viewWithDirtySpans().window();
         partial.forEach((restore, state) -> {
-            boolean repairs = logged.contains(state.block().at()) && !readable.contains(state.block().at());
+            boolean repairs = logged.contains(state.block().at())
+                    && !readable.contains(state.block().at());
             world.cluster
                     .history()
                     .subMap(state.block().at(), false, state.frozen().at(), true)
@@ -169,11 +171,17 @@ final class ExactOrFailed {
                             restore,
                             time));
         });
-        liveChanges.keySet().stream().filter(world.cluster.history()::containsKey).forEach(time -> {
-            Contents before = world.cluster.history().lowerEntry(time).getValue().result();
-            boolean switches = !before.collections().keySet().equals(world.cluster.at(time).collections().keySet());
-            Violation.unless(!switches || !readable.contains(time), this, "%s can be read, within a switch", time);
-        });
+        liveChanges.keySet().stream()
+                .filter(world.cluster.history()::containsKey)
+                .forEach(time -> {
+                    Contents before =
+                            world.cluster.history().lowerEntry(time).getValue().result();
+                    boolean switches = !before.collections()
+                            .keySet()
+                            .equals(world.cluster.at(time).collections().keySet());
+                    Violation.unless(
+                            !switches || !readable.contains(time), this, "%s can be read, within a switch", time);
+                });
     }
 
     private void checkSuccess(ClusterTime cleanAt, String restore) {

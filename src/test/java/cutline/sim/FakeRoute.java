@@ -27,7 +27,8 @@ import java.util.function.BiConsumer;
  * A model of both routes, with their fences, under the real leader. A load stages every collection. A rewind stages those
  * that have gone, and rewrites the rest in rounds. A {@code partial} one has clients in its scope, and blocks after its first. {@code shard} is negative in the config group.
  */
-record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, int shard, boolean rewinds, boolean partial)
+record FakeRoute(
+        World world, FakeTarget target, TaskArguments taskArguments, int shard, boolean rewinds, boolean partial)
         implements Route {
     private static final String FILL = "fill";
     private static final String SURVEY = "survey ";

@@ -168,8 +168,8 @@ public final class RestoreSimulation {
         restores.add(id);
         StoreAddress from = method == Request.Method.LOAD && world.strikes(0.5) ? ANOTHER_STORE : null;
         Scope scope = method == Request.Method.REWIND ? ofRewinds : Scope.EVERYTHING;
-        Request request = new Request(
-                time, from, scope, method, List.of(), false, false, world.strikes(0.5), List.of());
+        Request request =
+                new Request(time, from, scope, method, List.of(), false, false, world.strikes(0.5), List.of());
         return new Operation(id, Operation.Kind.RESTORE, "client", world.now(), Records.toDocument(request), null);
     }
 

@@ -51,7 +51,8 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
                         target,
                         new TaskArguments(process.control, operation.id()),
                         world.shardNames().indexOf(group.group.shard()),
-                        request.method() == Request.Method.REWIND, !request.scope().whole());
+                        request.method() == Request.Method.REWIND,
+                        !request.scope().whole());
         if (group.group.leads()) {
             Leader.run(heldLease, request, target, history(process), dirty -> check(request, dirty), _ -> route);
         } else {

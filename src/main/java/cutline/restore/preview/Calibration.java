@@ -109,8 +109,9 @@ public record Calibration(
         // A partial rewind changes most of its data with no block.
         boolean partlyBlocked = Ascii.equalsIgnoreCase(restore.method(), Request.Method.REWIND.name())
                 && !restore.scope().equals(Scope.EVERYTHING.toString());
-        double live =
-                restore.blocked() == null || partlyBlocked ? expected.live() : restore.blocked().toSeconds() - BLOCK_SLACK_SECONDS;
+        double live = restore.blocked() == null || partlyBlocked
+                ? expected.live()
+                : restore.blocked().toSeconds() - BLOCK_SLACK_SECONDS;
         Factors beside =
                 fit(expected.overhead(), expected.bulk(), restore.took().toMillis() / 1000.0 - live, weight);
         Factors whileLive = fit(expected.liveOverhead(), expected.liveBulk(), live, weight);

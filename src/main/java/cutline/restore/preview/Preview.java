@@ -60,6 +60,7 @@ public final class Preview {
     private final Predicate<String> keepsSnapshot;
     private final Supplier<ShardRoutes> routes;
     private final Supplier<ClusterAtHorizon> present;
+    private final Supplier<Duration> backlog;
 
     /** Of the routes that have been found to fit. */
     private final Map<Method, DiskCheck> disks = new ConcurrentHashMap<>();
@@ -70,6 +71,7 @@ public final class Preview {
      * @param keepsSnapshot whether a shard's primary can still be read at the time to restore
      * @param heartbeats of any age
      * @param present throws {@link Refused} if the cluster cannot be rewound
+     * @param backlog how far the logs are behind, if a load need not wait for them
      */
     public Preview(
             ArchiveView source,
@@ -81,7 +83,9 @@ public final class Preview {
             Calibration calibration,
             Predicate<String> keepsSnapshot,
             Supplier<List<Row<AgentInfo>>> heartbeats,
-            Supplier<ClusterAtHorizon> present) {
+            Supplier<ClusterAtHorizon> present,
+            Supplier<Duration> backlog) {
+        this.backlog = Suppliers.memoize(backlog::get);
         this.desired = desired;
         this.request = request;
         this.live = source.store().ahead(live);
@@ -154,7 +158,8 @@ public final class Preview {
         }
         Forecast inPlace = rewind.forecast();
         if (cost(inPlace).compareTo(cost(anew)) >= 0) {
-            return alsoBecause(anew, "so much has changed that a rewind would take " + against(inPlace, anew));
+            String why = backlog.get().isPositive() ? "the log is so far behind" : "so much has changed";
+            return alsoBecause(anew, why + " that a rewind would take " + against(inPlace, anew));
         }
         if (rewind.inUse() && !desired.scope().whole()) {
             return alsoBecause(
@@ -230,7 +235,8 @@ public final class Preview {
         return calibration
                 .bySubstantialRestores()
                 .correct(forecast.method(), forecast.modelled())
-                .total();
+                .total()
+                .plus(forecast.method() == Method.LOAD ? Duration.ZERO : backlog.get());
     }
 
     private String against(Forecast other, Forecast chosen) {

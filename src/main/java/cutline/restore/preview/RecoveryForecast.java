@@ -27,6 +27,7 @@ import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.LiveCatalog;
 import cutline.store.RememberingStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,7 +100,8 @@ public record RecoveryForecast(Control control, Archive archive) {
                 List::of,
                 () -> {
                     throw new Refused("an empty cluster cannot be rewound");
-                });
+                },
+                () -> Duration.ZERO);
         return takeFiles.containsAll(desired.placement().targets()) ? preview.staged() : preview.load();
     }
 

@@ -171,7 +171,8 @@ public final class Leader {
         }
         boolean leftBlocked = state().isLeftBlocked();
         boolean asked = (blocking && !postponed) || leftBlocked;
-        State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null, postponed ? true : null);
+        State.Block block = new State.Block(
+                asked && !leftBlocked && blockedByOperator(), asked, target.now(), null, postponed ? true : null);
         leadership.advance(state -> state.with(block).in(Phase.BLOCKING));
     }
 
@@ -204,7 +205,7 @@ public final class Leader {
             leadership.advance(state -> state.with(timed));
         }
 
-        boolean undoable = wayBack.confirm(state(), blockedAt());
+        Optional<ClusterTime> undoAt = wayBack.confirm(state(), blockedAt());
         if (state().mayLiftBlock() && !route.isPreparedFor(dispatcher, blockedAt())) {
             leadership.advance(state -> state.in(Phase.PREPARING));
             return;
@@ -223,11 +224,11 @@ public final class Leader {
 
             leadership.check(); // The block's budget may have run out.
             writable.beginDirtySpan(state().operation(), scope(), target.now(), this::stillUnchangedAt);
-            if (undoable) {
+            if (undoAt.isPresent()) {
                 wayBack.requireOutsideDirtySpan(blockedAt());
             }
         }
-        State.Frozen frozen = freeze(state().isCopy() ? Swap.onlyAdding(swaps) : swaps, undoable);
+        State.Frozen frozen = freeze(state().isCopy() ? Swap.onlyAdding(swaps) : swaps, undoAt);
         leadership.advance(state -> state.changing(frozen));
     }
 
@@ -269,14 +270,19 @@ public final class Leader {
             return route.replan(dispatcher);
         });
         State.Frozen plan =
-                replanned.map(swaps -> freeze(swaps, frozen.undoable())).orElse(frozen);
+                replanned.map(swaps -> freeze(swaps, state().undoAt())).orElse(frozen);
         ClusterTime since = replanned.isEmpty() && route.mayWrapOplog() ? stagingIntactAt() : plan.at();
         leadership.advance(state -> state.changing(plan).switching(since));
     }
 
-    private State.Frozen freeze(List<Swap> swaps, boolean undoable) {
+    private State.Frozen freeze(List<Swap> swaps, Optional<ClusterTime> undoAt) {
         int pages = new FrozenPlans(control).save(state(), swaps);
-        return new State.Frozen(heldLease.token(), pages, stagingIntactAt(), undoable);
+        return new State.Frozen(
+                heldLease.token(),
+                pages,
+                stagingIntactAt(),
+                undoAt.isPresent(),
+                undoAt.filter(blockedAt()::isAfter).orElse(null));
     }
 
     /** The switch must find in the oplogs all that came after this time. */

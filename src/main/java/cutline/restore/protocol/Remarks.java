@@ -24,7 +24,8 @@ final class Remarks {
     /** @param lostWrite a write that came after the time for undoing, and was discarded */
     static String onSuccess(
             State state, ClusterTime cleanAt, List<String> ofRoute, Optional<String> lostWrite, boolean replacedAny) {
-        ClusterTime blockedAt = Objects.requireNonNull(state.block().at());
+        ClusterTime blockedAt =
+                state.undoAt().orElse(Objects.requireNonNull(state.block().at()));
         List<String> remarks = new ArrayList<>(ofRoute);
         List<String> spared = state.request().scope().except();
         if (!spared.isEmpty()) {
@@ -47,7 +48,8 @@ final class Remarks {
                                 : "It replaced no collection.");
         if (lostWrite.isPresent() && state.hasRewoundAmongClients()) {
             remarks.add("What clients wrote while it rewound is at the times up to "
-                    + Objects.requireNonNull(state.frozen()).at() + ", which 'history' lists, and only " + DirtySpan.READERS + " reach.");
+                    + Objects.requireNonNull(state.frozen()).at() + ", which 'history' lists, and only "
+                    + DirtySpan.READERS + " reach.");
         }
         return String.join(" ", remarks);
     }

@@ -10,6 +10,7 @@ import cutline.restore.plan.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +81,18 @@ public record State(
      *
      * @param at every staging collection was as verified, and none had its live name yet
      * @param undoable whether the state at {@link Block#at} can be restored
+     * @param sameAt set if that rests on an earlier time, since which the scope had not changed
      */
-    public record Frozen(long token, int pages, ClusterTime at, boolean undoable) {}
+    public record Frozen(
+            long token,
+            int pages,
+            ClusterTime at,
+            boolean undoable,
+            @Nullable ClusterTime sameAt) {
+        public Frozen(long token, int pages, ClusterTime at, boolean undoable) {
+            this(token, pages, at, undoable, null);
+        }
+    }
 
     /**
      * @param cleanAt from when the cluster was as asked; null if the restore did not get that far
@@ -175,6 +186,13 @@ public record State(
         return !isOneTransaction() && !isCopy();
     }
 
+    /** Once the plan is frozen, the time that undoes it, if one is known to be restorable. */
+    Optional<ClusterTime> undoAt() {
+        Frozen plan = Objects.requireNonNull(frozen);
+        return Optional.ofNullable(plan.sameAt() == null ? block.at() : plan.sameAt())
+                .filter(_ -> plan.undoable());
+    }
+
     /** Whether it is a rewind that has begun to change live data with no block. */
     boolean hasRewoundAmongClients() {
         return request.method() == Request.Method.REWIND && frozen != null && (!block.asked() || block.isLate());
@@ -209,7 +227,7 @@ public record State(
 
     State switching(ClusterTime since) {
         Frozen plan = Objects.requireNonNull(frozen);
-        Frozen timed = new Frozen(plan.token(), plan.pages(), since, plan.undoable());
+        Frozen timed = new Frozen(plan.token(), plan.pages(), since, plan.undoable(), plan.sameAt());
         return new State(operation, request, token, Phase.SWITCHING, placement, tasks, block, timed, dirty, verdict);
     }
 

@@ -103,6 +103,11 @@ public interface Target {
     /** Whether there was such a write, other than a delete that may be expiry's. */
     boolean isInUseSince(ClusterTime time, Set<UUID> collections);
 
+    /** True only if the oplogs show that nothing of {@code scope}, which has the {@code live} collections, has changed after {@code time}. */
+    default boolean isUnchangedSince(ClusterTime time, Scope scope, Set<UUID> live) {
+        return false;
+    }
+
     /** Whether an open transaction, which is in no oplog yet, has used one of {@code collections} or may create one in {@code databases}. */
     boolean hasOpenTransactionOn(Predicate<String> databases, Predicate<Name> collections);
 

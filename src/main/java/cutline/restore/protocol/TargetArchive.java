@@ -97,13 +97,18 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         if (archive.isEmpty()) {
             return Optional.empty();
         }
-        hurryLogs(operation, time);
-        return LogReceipt.awaitAll(control, archive.get().store(), time, heldLease, clock)
+        return isSoonLogged(operation, time, heldLease)
                 ? Optional.of(heldLease
                         .waiting(archive.get()::viewOnDemand)
                         .asLogged()
                         .ignoringWithdrawals())
                 : awaitLogged(operation, time, heldLease);
+    }
+
+    /** Whether every group vouches for {@code time} within a moment. */
+    boolean isSoonLogged(String operation, ClusterTime time, HeldLease heldLease) {
+        hurryLogs(operation, time);
+        return LogReceipt.awaitAll(control, archive.orElseThrow().store(), time, heldLease, clock);
     }
 
     /** As {@link #awaitLogged(String, ClusterTime, HeldLease)}, for the shards that {@code narrowed} leaves in the window. */

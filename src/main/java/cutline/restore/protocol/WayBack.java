@@ -7,6 +7,7 @@ import cutline.base.Refused;
 import cutline.job.HeldLease;
 import cutline.past.ClusterAt;
 import cutline.past.Name;
+import cutline.restore.plan.Request;
 import cutline.restore.plan.Unstored;
 import java.util.List;
 import java.util.Optional;
@@ -52,20 +53,50 @@ record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLea
         return logged;
     }
 
-    /** Whether {@code time} can be restored. Refuses if the store lacks something then that would be changed. */
-    boolean confirm(State state, ClusterTime time) {
-        Optional<ArchiveView> logged = isWanted(state) ? awaitLogged(state, time) : Optional.empty();
-        if (logged.isEmpty()) {
-            return false;
+    /**
+     * A time that can be restored, and has the scope as it is at {@code time}. Refuses if the store lacks something then that
+     * would be changed.
+     */
+    Optional<ClusterTime> confirm(State state, ClusterTime time) {
+        if (!isWanted(state)) {
+            return Optional.empty();
         }
-        ArchiveView view = logged.get();
+        return confirmBeforeBacklog(state, time)
+                .or(() -> awaitLogged(state, time).flatMap(view -> confirmIn(view, state, time)));
+    }
+
+    /** Only a load goes on without the log. With writes blocked, it has caught up already. */
+    private Optional<ClusterTime> confirmBeforeBacklog(State state, ClusterTime time) {
+        TargetArchive own = history.get();
+        if (state.request().method() != Request.Method.LOAD
+                || state.block().asked()
+                || own.archive().isEmpty()
+                || own.isSoonLogged(state.operation(), time, heldLease)) {
+            return Optional.empty();
+        }
+        ArchiveView view = heldLease.waiting(own.archive().get()::view);
+        Optional<ClusterTime> earlier = heldLease
+                .waiting(() -> new Backlog(target, state.request()).standInForThePresent(view, time))
+                // A time undoes one scope.
+                .filter(newest -> UndoPoint.at(own.control(), newest)
+                        .filter(other -> !other.scope().equals(state.request().scope()))
+                        .isEmpty())
+                .flatMap(newest -> confirmIn(view, state, newest));
+        earlier.ifPresent(newest -> {
+            new UndoPoint(newest, state.request().scope(), List.of()).save(own.control());
+            heldLease.post("not waiting for the log, as " + state.request().scope() + " is as it was at " + newest);
+        });
+        return earlier;
+    }
+
+    private Optional<ClusterTime> confirmIn(ArchiveView view, State state, ClusterTime time) {
         Archive own = history.get().archive().orElseThrow();
         if (!state.isCopy() && heldLease.waiting(() -> own.exclusions().read()).version() > 0) {
             Unstored.requireNoneIn(
                     state.request().scope(),
                     heldLease.waiting(() -> ClusterAt.of(view, time).excluded()));
         }
-        return TargetArchive.isOffered(view, time);
+        return Optional.of(time).filter(_ -> TargetArchive.isOffered(view, time));
     }
 
     /** A client may have created a collection since the start. */

@@ -54,13 +54,21 @@ enum RoundState {
     }
 
     /** What the restore's rows say of a round whose survey is done. */
-    record Facts(int round, boolean loadOrdered, boolean rewrittenEarlier, boolean damaged, boolean rewriteBegun, Writes writes) {
+    record Facts(
+            int round,
+            boolean loadOrdered,
+            boolean rewrittenEarlier,
+            boolean damaged,
+            boolean rewriteBegun,
+            Writes writes) {
         /** What follows {@link #JUDGING}. */
         RoundState verdict() {
             if (loadOrdered) {
                 return SURVEYING;
             }
-            if (rewrittenEarlier && !rewriteBegun && (writes == Writes.TO_BE_BLOCKED || (writes == Writes.OPEN && damaged))) {
+            if (rewrittenEarlier
+                    && !rewriteBegun
+                    && (writes == Writes.TO_BE_BLOCKED || (writes == Writes.OPEN && damaged))) {
                 return BLOCKING;
             }
             if (rewrittenEarlier && !damaged) {

@@ -123,7 +123,8 @@ record Rounds(
         return isLong(round)
                 && round - planned() < MOST_ROUNDS_AMONG_CLIENTS
                 && (!dispatcher.hasStarted(Task.rewrite(round - 1).name())
-                        || damage(round).documents() < GAINING * damage(round - 1).documents());
+                        || damage(round).documents()
+                                < GAINING * damage(round - 1).documents());
     }
 
     private boolean isLong(int round) {

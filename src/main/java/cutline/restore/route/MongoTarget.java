@@ -19,6 +19,7 @@ import cutline.restore.audit.DefinitionChange;
 import cutline.restore.audit.OplogWrites;
 import cutline.restore.audit.PrimaryMoves;
 import cutline.restore.audit.PrivilegedClients;
+import cutline.restore.audit.UnchangedScope;
 import cutline.restore.fence.BlockRequests;
 import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.FencedEdit;
@@ -296,6 +297,11 @@ public record MongoTarget(Hosts hosts) implements Target {
         return !collections.isEmpty()
                 && searchOplogs(time, oplog -> OplogWrites.firstBesideExpiry(oplog, collections))
                         .isPresent();
+    }
+
+    @Override
+    public boolean isUnchangedSince(ClusterTime time, Scope scope, Set<UUID> live) {
+        return new UnchangedScope(hosts, scope).since(time, live);
     }
 
     @Override

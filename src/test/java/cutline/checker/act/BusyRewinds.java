@@ -43,7 +43,9 @@ public record BusyRewinds(Restores restores) {
                 () -> busy.updateMany(new Document(), Updates.set("price", 0)).wasAcknowledged());
         terminal.awaitRestorable(good);
 
-        String[] restore = {"restore", "--yes", "--no-wait", "--time", Times.spell(good), "--only", name, "--method", "rewind"};
+        String[] restore = {
+            "restore", "--yes", "--no-wait", "--time", Times.spell(good), "--only", name, "--method", "rewind"
+        };
         Map<Integer, BsonTimestamp> inserted = new ConcurrentHashMap<>();
         AtomicInteger ids = new AtomicInteger(DOCUMENTS);
         Operation operation;
@@ -94,7 +96,8 @@ public record BusyRewinds(Restores restores) {
                 .toList();
         // The last ones came closest to the block.
         List<Integer> latest = gone.subList(Math.max(0, gone.size() - LOOKED_UP / 2), gone.size());
-        List<Command> answers = Stream.concat(latest.stream(), dice.shuffled(gone).stream().limit(LOOKED_UP / 2))
+        List<Command> answers = Stream.concat(
+                        latest.stream(), dice.shuffled(gone).stream().limit(LOOKED_UP / 2))
                 .map(id -> terminal.until(
                         "an answer about " + id,
                         () -> terminal.run("get", name, "--id", id.toString(), "--time", Times.spell(inserted.get(id))),
