@@ -112,6 +112,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [What a restore does before its data work](before-the-data-work.md) | What must happen before the first byte? |
 | [Patterns and `--except`](leaving-things-out.md) | What do `--except` and patterns mean? |
 | [A rewind among clients](rewind-among-clients.md) | How does a large partial rewind stop nobody else, and lose no write? |
+| [A partial restore beside a backlog](restore-beside-a-backlog.md) | When need it not wait for the log? |
 | [Evidence of a restore](evidence-of-a-restore.md) | What does a drill leave to show? |
 | [Samples that cost the same at any size](bounded-samples.md) | How much disk will a restore need, and what may finding out cost? |
 | [Placing data by its bytes](placement-by-bytes.md) | Which shard of the target gets what? |

@@ -109,6 +109,16 @@ final class DrillCommand implements Callable<Integer> {
                 "views", result.views(),
                 "documents", result.documents(),
                 "loaded", loadedNames(result),
+                "deferredIndexes",
+                        result.deferred().stream()
+                                .map(each -> Json.object(
+                                        "collection",
+                                        each.collection().toString(),
+                                        "index",
+                                        each.index(),
+                                        "built",
+                                        each.built()))
+                                .toList(),
                 "problems", result.problems(),
                 "recorded", recorded);
     }
@@ -135,6 +145,12 @@ final class DrillCommand implements Callable<Integer> {
             lines.add(
                     "Loaded and not written as files, as in a real restore: " + Units.some(loadedNames(result)) + ".");
         }
+        result.deferred()
+                .forEach(each -> lines.add("A restore had deferred the index %s of %s, and the server %s."
+                        .formatted(
+                                each.index(),
+                                each.collection(),
+                                each.built() ? "has built it here" : "refuses to build it for these documents")));
         if (recorded) {
             lines.add("Recorded in the cluster; see 'cutline status'.");
         }

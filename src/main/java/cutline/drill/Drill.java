@@ -6,6 +6,8 @@ import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.Fingerprint;
+import cutline.drill.DrillResult.DeferredIndex;
+import cutline.fold.CatalogEntry;
 import cutline.job.Faults;
 import cutline.local.BuildCost;
 import cutline.local.Listening;
@@ -16,18 +18,23 @@ import cutline.local.PrivateServer;
 import cutline.local.ScratchFolder;
 import cutline.local.StepProgress;
 import cutline.local.StoredPast;
+import cutline.mongo.Rejected;
 import cutline.past.ClusterAt;
 import cutline.past.DatabaseAt;
 import cutline.past.Name;
 import cutline.past.ViewAt;
+import cutline.restore.deferred.LackingIndexes;
+import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
 import cutline.restore.schema.Views;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.bson.BsonDocument;
 
 /** Restores all that one shard owned at one time, and checks it. */
 public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, StepProgress progress) {
@@ -40,7 +47,7 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
         Duration began = clock.uptime();
         try {
             requireSoundChains(new Archive(store), target.shard());
-            return prove(new StoredPast(address, store, target.time()), target.shard(), began);
+            return prove(new StoredPast(address, store, target.time()), store, target.shard(), began);
         } catch (RuntimeException e) {
             if (folder.wasInterrupted()) {
                 throw new Failure("the drill was interrupted", e);
@@ -60,11 +67,12 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
                     BuildCost.NONE,
                     List.of(),
                     List.of(),
+                    List.of(),
                     List.of(Faults.describe(e)));
         }
     }
 
-    private DrillResult prove(StoredPast past, String shard, Duration began) {
+    private DrillResult prove(StoredPast past, ObjectStore store, String shard, Duration began) {
         List<LocalCollection> collections = past.read(cluster -> collectionsOn(shard, cluster));
         LocalRestore restore = new LocalRestore(folder, program, Listening.PRIVATE, past, collections, clock, progress);
         PrivateServer server = restore.run();
@@ -77,6 +85,8 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
         try {
             Fingerprint stored = check.run(collections);
             check.compareViews(past.read(cluster -> viewsOn(shard, cluster)));
+            List<DeferredIndex> deferred =
+                    buildDeferred(past.read(cluster -> LackingIndexes.at(cluster, store)), collections, server.hosts());
             return new DrillResult(
                     shard,
                     past.time(),
@@ -89,11 +99,31 @@ public record Drill(ScratchFolder folder, MongodProgram program, Clock clock, St
                     restore.buildCost(),
                     restore.loaded(),
                     restore.unwritten(),
+                    deferred,
                     check.differences());
         } catch (RuntimeException e) {
             server.requireAlive();
             throw e;
         }
+    }
+
+    /** Last, as after a real restore. The comparison would take them for indexes too many. */
+    private List<DeferredIndex> buildDeferred(LackingIndexes lacking, List<LocalCollection> collections, Hosts hosts) {
+        List<DeferredIndex> tried = new ArrayList<>();
+        for (LocalCollection collection : collections) {
+            Name name = collection.name().visible();
+            for (BsonDocument spec : lacking.of(collection.source())) {
+                progress.update("building a deferred index of " + name, 0, 0);
+                boolean built = true;
+                try {
+                    collection.addPlainIndex(hosts, spec);
+                } catch (Rejected _) {
+                    built = false;
+                }
+                tried.add(new DeferredIndex(name, CatalogEntry.indexName(spec), built));
+            }
+        }
+        return tried;
     }
 
     /** A reader does without a chain's newest link if that is damaged, so the drill would pass over it. */

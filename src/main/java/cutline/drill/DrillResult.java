@@ -14,6 +14,7 @@ import java.util.List;
  * @param restoring the part of {@code took} until the server had all documents and indexes, or zero if it never had
  * @param loaded the collections that did not come by files
  * @param unwritten the indexes that the server had to build because of some document
+ * @param deferred those that a restore had yet to build at that time
  * @param problems each a difference, or what ended the drill
  */
 public record DrillResult(
@@ -28,7 +29,11 @@ public record DrillResult(
         BuildCost build,
         List<Name> loaded,
         List<UnwrittenIndex> unwritten,
+        List<DeferredIndex> deferred,
         List<String> problems) {
+
+    /** @param built false if the server refuses it for these documents, as it would after a real restore */
+    public record DeferredIndex(Name collection, String index, boolean built) {}
 
     public boolean isEqual() {
         return problems.isEmpty();

@@ -1,12 +1,15 @@
 package cutline.open;
 
 import cutline.base.Clock;
+import cutline.base.Parallel;
 import cutline.local.PrivateServer;
 import cutline.local.Twins;
 import cutline.past.ErasedDocuments;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,11 +67,16 @@ public final class OpenPast {
     public void serve(@Nullable Duration span, Clock clock, Consumer<String> say) {
         Duration began = clock.uptime();
         Duration looked = began;
+        // On a thread of its own, as a store that hangs must not keep the server up past its time.
+        Future<?> looking = null;
         while (span == null || clock.since(began).compareTo(span) < 0) {
             clock.sleep(LOOK_AT_SERVER);
             server.requireAlive();
-            if (clock.since(looked).compareTo(LOOK_AT_STORE) >= 0) {
-                heedStore(say);
+            if (looking == null && clock.since(looked).compareTo(LOOK_AT_STORE) >= 0) {
+                looking = CompletableFuture.runAsync(() -> heedStore(say), Thread::startVirtualThread);
+            } else if (looking != null && looking.isDone()) {
+                Parallel.await(looking);
+                looking = null;
                 looked = clock.uptime();
             }
         }

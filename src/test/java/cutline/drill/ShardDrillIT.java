@@ -271,8 +271,8 @@ class ShardDrillIT {
         Await.until("the private server to die", () -> processesIn(dir).isEmpty());
         Await.until("its files to go", () -> Files.notExists(dir.resolve("cutline.scratch")));
 
-        // As after a power cut.
-        Folders.write(Folders.create(dir.resolve("cutline.scratch/earlier")).resolve("lock"), "");
+        cutThePower(startStuck(dir).process());
+        assertThat(dir.resolve("cutline.scratch")).isNotEmptyDirectory();
         assertThat(alone.json(drill(dir, "--shard", second))).containsEntry("equal", true);
         assertThat(dir).isEmptyDirectory();
     }
@@ -293,6 +293,14 @@ class ShardDrillIT {
         Path precious = Folders.write(dir.resolve("precious"), "");
         assertRefused(drill(dir), "holds other things (precious)");
         assertThat(precious).exists();
+    }
+
+    /** The drill is frozen first, so that it does not tidy up when its children die. */
+    private static void cutThePower(Process drill) {
+        List<ProcessHandle> children = drill.descendants().toList();
+        Child.signal(drill.toHandle(), "STOP");
+        children.forEach(ProcessHandle::destroyForcibly);
+        drill.destroyForcibly().onExit().join();
     }
 
     /** Its server freezes as it starts, so it cannot end by itself. */

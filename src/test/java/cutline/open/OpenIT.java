@@ -246,6 +246,34 @@ class OpenIT {
                     .asString()
                     .contains("index map of desk.notes is left out");
         }
+        String shard = shop.sandbox
+                .cluster()
+                .client()
+                .getDatabase("config")
+                .getCollection("databases")
+                .find(new Document("_id", "desk"))
+                .first()
+                .getString("primary");
+        String[] drill = shop.command(LAB.newFolder(), "--shard", shard);
+        drill[0] = "drill";
+        assertThat(shop.alone.json(drill).getList("deferredIndexes", Document.class))
+                .map(index -> index.getString("index") + " " + index.getBoolean("built"))
+                .containsExactly("words true", "map false");
+    }
+
+    @Test
+    void itEndsWhenItsTimeIsUpThoughTheStoreHangs() {
+        Path dir = LAB.newFolder();
+        Cli.Running command = shop.alone.start(shop.command(dir, "--only", "shop.log", "--for", "13s", "--json"));
+        Child store = shop.sandbox.store().process();
+        try (Opened _ = Opened.unlessEnded(command).orElseThrow()) {
+            store.pause();
+
+            assertThat(command.await().succeeded().err()).doesNotContain("Still serving");
+        } finally {
+            store.resume();
+        }
+        assertThat(dir).isEmptyDirectory();
     }
 
     @Test

@@ -42,7 +42,7 @@ final class BacklogIT {
 
     @BeforeAll
     static void start() throws IOException {
-        sandbox = LAB.sandbox(ClusterSpec.sharded(1).members(1));
+        sandbox = LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins());
         proxy = LAB.closing(new FaultyStoreProxy(sandbox.store().endpoint()));
         shop = Rewinding.in(sandbox, "shop");
         shop.insert("tiny", 1, _ -> "{_id: 1}");
