@@ -10,6 +10,7 @@ import cutline.kit.Ranges;
 import cutline.lab.judge.Judge;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Checkout;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import java.util.stream.IntStream;
 import org.bson.Document;
@@ -52,8 +53,10 @@ class ConfigRebuildBenchmark {
         loss.lose();
 
         Stopwatch watch = Stopwatch.createStarted();
-        Document result =
-                loss.rebuild(LAB.newFolder(), "--yes").await().succeeded().json();
+        Cli.Running rebuild = loss.rebuild(LAB.newFolder(), "--yes");
+        Await.until("the plan", () -> rebuild.result().isDone() || rebuild.errSoFar().contains("lost for good"));
+        System.out.println("the plan was made after " + watch);
+        Document result = rebuild.await().succeeded().json();
         System.out.println("the folder was made after " + watch);
         loss.startFrom(result);
         System.out.println("the group had a primary after " + watch);
@@ -61,10 +64,11 @@ class ConfigRebuildBenchmark {
         Await.until("every document", () -> site.collection("shop.orders").countDocuments() == DOCUMENTS);
         System.out.println("a restarted router had counted every document after " + watch);
 
+        Await.until("a backup", () -> site.sandbox().cli().run("backup").status() == 0);
+        System.out.println("a backup was done after " + watch);
+
         assertThat(site.collection("config.chunks").countDocuments()).isGreaterThanOrEqualTo(RANGES);
         site.move("shop.orders", 12, site.shard(1));
         site.requireConsistentMetadata();
-        Await.until("a backup", () -> site.sandbox().cli().run("backup").status() == 0);
-        System.out.println("a backup was done after " + watch);
     }
 }
