@@ -29,7 +29,7 @@ Users and roles are in the log. The keys that sign cluster times are not, and ro
 The trial took the newest cache and stopped there. That is right only if a cache exists, and some commands fill it lazily. So the result is checked against two other sources.
 
 - Every collection that a shard has created or renamed since must have routing, or be on its database's primary shard.
-- Every migration that a donor has recorded as committed must show in the routing, unless a later one took the range on.
+- Every migration that a donor has recorded as committed must show in the routing, unless a later one took the range on. So must an undecided one whose recipient has let writes in again, or has a half-written cache.
 
 DDL commands are found by their coordinators' rows in the shards' oplogs. Only kinds whose whole effect follows from the shards are accepted, so a later release's new command is refused.
 A command that is stuck is accepted only in its first phase, because the shard would not repeat a lost write of an earlier one. That covers what is sent during the outage.

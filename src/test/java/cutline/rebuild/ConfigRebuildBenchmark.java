@@ -54,7 +54,9 @@ class ConfigRebuildBenchmark {
 
         Stopwatch watch = Stopwatch.createStarted();
         Cli.Running rebuild = loss.rebuild(LAB.newFolder(), "--yes");
-        Await.until("the plan", () -> rebuild.result().isDone() || rebuild.errSoFar().contains("lost for good"));
+        Await.until(
+                "the plan",
+                () -> rebuild.result().isDone() || rebuild.errSoFar().contains("lost for good"));
         System.out.println("the plan was made after " + watch);
         Document result = rebuild.await().succeeded().json();
         System.out.println("the folder was made after " + watch);

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDateTime;
@@ -36,6 +37,7 @@ import org.bson.BsonValue;
 record LiveShard(String name, Endpoint primary) {
     private static final BsonDocument LOCAL = Fields.of("level", "local");
     private static final String MIGRATIONS = "config.migrationCoordinators";
+    private static final String ARRIVALS = "config.migrationRecipients";
     private static final String WRITE_BLOCK = "user_writes_critical_sections";
     private static final int READS_AT_ONCE = 4;
 
@@ -108,20 +110,32 @@ record LiveShard(String name, Endpoint primary) {
                 Fields.of(
                         "$or",
                         List.of(
-                                Fields.of("ns", Fields.of("$in", List.of(Namespaces.DDL_COORDINATORS, MIGRATIONS))),
+                                Fields.of(
+                                        "ns",
+                                        Fields.of("$in", List.of(Namespaces.DDL_COORDINATORS, MIGRATIONS, ARRIVALS))),
                                 Fields.of("op", "c", "ui", Fields.of("$exists", true), "o.create", containing("")))));
         Set<UUID> created = new HashSet<>();
         entries.stream()
                 .filter(entry -> Fields.text(entry, "op").equals("c"))
                 .forEach(entry -> created.add(entry.getBinary("ui").asUuid()));
+        Set<UUID> released = writesTo(ARRIVALS, entries).stream()
+                .filter(entry -> Fields.text(entry, "op").equals("d"))
+                .map(entry -> idIn(entry).asBinary().asUuid())
+                .collect(Collectors.toSet());
+        Map<Boolean, List<BsonDocument>> caches = table("cache.collections").stream()
+                .collect(Collectors.partitioningBy(row -> Fields.flag(row, "refreshing", false)));
         return new Witness(
                 name,
                 collections(),
                 created,
                 databases(),
-                cached(),
+                cached(caches.getOrDefault(false, List.of())),
                 commands(writesTo(Namespaces.DDL_COORDINATORS, entries)),
-                migrations(writesTo(MIGRATIONS, entries), lostAfter));
+                migrations(writesTo(MIGRATIONS, entries), lostAfter),
+                released,
+                caches.getOrDefault(true, List.of()).stream()
+                        .map(row -> row.getBinary("uuid").asUuid())
+                        .collect(Collectors.toSet()));
     }
 
     private Map<UUID, String> collections() {
@@ -148,11 +162,7 @@ record LiveShard(String name, Endpoint primary) {
                 .toList();
     }
 
-    /** A cache that is marked as refreshing was left half written. */
-    private List<CollectionRouting> cached() {
-        List<BsonDocument> whole = table("cache.collections").stream()
-                .filter(row -> !Fields.flag(row, "refreshing", false))
-                .toList();
+    private List<CollectionRouting> cached(List<BsonDocument> whole) {
         return Parallel.flatMap(READS_AT_ONCE, whole, row -> {
                     BsonDocument entry = only(row, ENTRY_FIELDS);
                     BsonTimestamp generation = row.getTimestamp("timestamp");
@@ -227,6 +237,7 @@ record LiveShard(String name, Endpoint primary) {
             BsonDocument insert = found.orElseThrow(this::oplogIsTooShort);
             BsonDocument row = insert.getDocument("o");
             migrations.add(new Witness.Migration(
+                    id.asBinary().asUuid(),
                     row.getBinary("collectionUuid").asUuid(),
                     row.getDocument("range").getDocument("min"),
                     row.getDocument("range").getDocument("max"),

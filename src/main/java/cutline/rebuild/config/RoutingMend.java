@@ -200,11 +200,20 @@ final class RoutingMend {
                     .anyMatch(later -> later.recipient().equals(owner)
                             && Arrays.compareUnsigned(keyOf(later.min()), key) <= 0
                             && Arrays.compareUnsigned(key, keyOf(later.max())) < 0);
-            if (move.isCommitted() && !isExplained) {
+            if (!isExplained && mayHaveBeenServed(move)) {
                 throw Rebuilds.beyondRebuild(
                         "a range of " + name + " moved to " + move.recipient() + ", and no shard has its new routing");
             }
         }
+    }
+
+    /** The recipient learns of a commit from the config group, perhaps before the donor does. */
+    private boolean mayHaveBeenServed(Witness.Migration move) {
+        return move.isCommitted()
+                || shards.stream()
+                        .filter(shard -> shard.shard().equals(move.recipient()))
+                        .anyMatch(recipient -> recipient.released().contains(move.id())
+                                || recipient.halfCached().contains(move.collection()));
     }
 
     /** A collection with no routing is found only on its database's primary shard. One from before is as it was. */

@@ -16,6 +16,8 @@ import org.bson.BsonDocument;
  * @param cached the routing that it has seen last of each collection
  * @param commands those that it has led since the stored log's end
  * @param migrations those that it has been the donor of since then
+ * @param released the ids of the migrations to it for which it has stopped blocking writes since then
+ * @param halfCached the collections whose cache it had not finished writing when its primary changed
  */
 record Witness(
         String shard,
@@ -24,7 +26,9 @@ record Witness(
         List<BsonDocument> databases,
         List<CollectionRouting> cached,
         List<Command> commands,
-        List<Migration> migrations) {
+        List<Migration> migrations,
+        Set<UUID> released,
+        Set<UUID> halfCached) {
 
     /**
      * A DDL command.
@@ -40,6 +44,7 @@ record Witness(
 
     /** One that was not aborted. {@code min} and {@code max} are bounds of the shard key. */
     record Migration(
+            UUID id,
             UUID collection,
             BsonDocument min,
             BsonDocument max,

@@ -41,6 +41,7 @@ public record ConfigOutage(Rig rig, Nemesis nemesis, ConfigLoss loss, History hi
     /** Returns once all is well again. {@code store} has the options that name it. */
     public void mend(List<String> store, Dice dice) {
         nemesis.alone("LOSE_CONFIG", true, () -> {
+            Document settings = configuration().get("settings", Document.class);
             loss.stopLogging();
             sleepUninterruptibly(dice.seconds(0, LONGEST_UNLOGGED_S));
             loss.lose();
@@ -68,6 +69,27 @@ public record ConfigOutage(Rig rig, Nemesis nemesis, ConfigLoss loss, History hi
             loss.startFrom(result);
             Folders.delete(dir);
             primary.start();
+            putBack(settings);
         });
+    }
+
+    /** The runbook's last step. The later faults count on this group's short election timeout. */
+    private void putBack(Document settings) {
+        Await.until("the replica set's settings to be put back", () -> {
+            Document next = configuration().append("settings", settings);
+            next.put("version", next.getInteger("version") + 1);
+            next.remove("term");
+            rig.sandbox().cluster().config().primary().admin(new Document("replSetReconfig", next));
+            return true;
+        });
+    }
+
+    private Document configuration() {
+        return rig.sandbox()
+                .cluster()
+                .config()
+                .primary()
+                .admin(new Document("replSetGetConfig", 1))
+                .get("config", Document.class);
     }
 }

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RoutingMendTest {
     private static final UUID OLD = UUID.randomUUID();
     private static final UUID NEW = UUID.randomUUID();
+    private static final UUID MOVE = UUID.randomUUID();
     private static final ClusterTime NOW = at(200);
 
     private final Shard a = new Shard("a");
@@ -36,6 +37,8 @@ class RoutingMendTest {
         final String name;
         final Map<UUID, String> collections = new HashMap<>(Map.of(OLD, "db.c"));
         final Set<UUID> created = new HashSet<>();
+        final Set<UUID> released = new HashSet<>();
+        final Set<UUID> halfCached = new HashSet<>();
         final List<BsonDocument> databases = new ArrayList<>();
         final List<CollectionRouting> cached = new ArrayList<>();
         final List<Witness.Command> commands = new ArrayList<>();
@@ -55,11 +58,12 @@ class RoutingMendTest {
         }
 
         void gaveFirstRange(String to, int second, boolean isCommitted) {
-            migrations.add(new Witness.Migration(OLD, bound(0), bound(1), to, at(second), isCommitted));
+            migrations.add(new Witness.Migration(MOVE, OLD, bound(0), bound(1), to, at(second), isCommitted));
         }
 
         Witness witness() {
-            return new Witness(name, collections, created, databases, cached, commands, migrations);
+            return new Witness(
+                    name, collections, created, databases, cached, commands, migrations, released, halfCached);
         }
     }
 
@@ -77,6 +81,19 @@ class RoutingMendTest {
     void aCommittedMigrationThatNoCacheShowsIsRefused() {
         a.gaveFirstRange("b", 101, true);
 
+        assertRefused("moved to b");
+    }
+
+    @Test
+    void anUndecidedMigrationStaysWithItsDonorOnlyIfItsRecipientCannotHaveServed() {
+        a.gaveFirstRange("b", 101, false);
+        assertThat(owners()).containsExactly("a", "b");
+
+        b.released.add(MOVE);
+        assertRefused("moved to b");
+
+        b.released.clear();
+        b.halfCached.add(OLD);
         assertRefused("moved to b");
     }
 
