@@ -234,8 +234,10 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private int checkAndRun(Restores restores, Request asked) {
+        boolean unseen = yes && !dryRun;
         Checked checked = Failovers.outlast(() -> {
-            DesiredState desired = restores.check(asked);
+            DesiredState desired =
+                    unseen && method != Method.AUTO ? restores.check(asked) : restores.checkForPreview(asked);
             new RenamedExceptions(
                             hosts(restores),
                             asked,
@@ -248,7 +250,6 @@ final class RestoreCommand implements Callable<Integer> {
             }
             return new Checked(asked, desired);
         });
-        boolean unseen = yes && !dryRun;
         if (unseen) {
             noteOmissions(restores, asked, checked.desired());
         }
@@ -292,11 +293,12 @@ final class RestoreCommand implements Callable<Integer> {
 
     /** The preview itself finds out whether the store allows a rewind. */
     private static void requirePossible(Restores restores, Request other, DesiredState desired) {
-        if (other.method() == Request.Method.REWIND) {
-            Preflight.requireNoneRunning(hosts(restores), other, restores.clock());
-        } else {
-            restores.checkMethod(other, desired, hosts(restores));
-            Preflight.checkAsClient(hosts(restores), other, desired, restores.clock());
+        Hosts hosts = hosts(restores);
+        if (other.method() != Request.Method.REWIND) {
+            restores.checkMethod(other, desired, hosts);
+            Preflight.checkAsClient(hosts, other, desired, restores.clock());
+        } else if (other.from() == null) {
+            Preflight.requireNoneRunning(hosts, other, restores.clock());
         }
     }
 

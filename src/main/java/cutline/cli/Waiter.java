@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class Waiter {
     private static final long SHORTEST_PAUSE_MS = 20;
     private static final long LONGEST_PAUSE_MS = 500;
+    /** Somebody waits to open the cluster. */
+    private static final long LONGEST_PAUSE_IN_A_RESTORE_MS = 100;
     /** Looking at intervals of a hundredth of the time so far adds at most that share to the wait. */
     private static final int LOOKS = 100;
 
@@ -48,6 +50,7 @@ final class Waiter {
     private Optional<StoreAddress> store = Optional.empty();
     private boolean begun;
     private boolean isBackup;
+    private boolean isRestore;
     private boolean configAnswers = true;
     private Duration lastHeard;
     private Duration expiryCheckedAt;
@@ -75,7 +78,10 @@ final class Waiter {
                 return result.get();
             }
             long pause = clock.since(start).toMillis() / LOOKS;
-            clock.sleep(Duration.ofMillis(Math.clamp(pause, SHORTEST_PAUSE_MS, LONGEST_PAUSE_MS)));
+            clock.sleep(Duration.ofMillis(Math.clamp(
+                    pause,
+                    SHORTEST_PAUSE_MS,
+                    isRestore && configAnswers ? LONGEST_PAUSE_IN_A_RESTORE_MS : LONGEST_PAUSE_MS)));
         }
     }
 
@@ -111,6 +117,7 @@ final class Waiter {
         begun = running.isPresent();
         if (begun) {
             isBackup = running.get().kind() == Operation.Kind.BACKUP;
+            isRestore = running.get().kind() == Operation.Kind.RESTORE;
             return askControl();
         }
         return Optional.of(control.operations()

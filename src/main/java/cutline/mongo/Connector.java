@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -131,7 +133,10 @@ public final class Connector implements AutoCloseable {
 
     @Override
     public void close() {
-        servers.values().forEach(Server::close);
+        // Each ends its sessions first, over a connection that a restart of its server may have broken.
+        try (ExecutorService closing = Executors.newVirtualThreadPerTaskExecutor()) {
+            servers.values().forEach(server -> closing.execute(server::close));
+        }
     }
 
     private Server server(String name, BiConsumer<ClusterSettings.Builder, List<ServerAddress>> target) {

@@ -69,6 +69,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -99,9 +100,18 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
     public DesiredState check(Request request) {
+        return check(request, _ -> {});
+    }
+
+    /** The same, and it reads meanwhile what a {@link #preview} of a whole restore begins with. */
+    public DesiredState checkForPreview(Request request) {
+        return request.scope().wholeButForExceptions() ? check(request, Preview::readAhead) : check(request);
+    }
+
+    private DesiredState check(Request request, Consumer<ClusterAt> meanwhile) {
         Future<DesiredState> checking = source(request.from())
                 .store()
-                .ahead(() -> check(request, hosts(request.routers()), dirty().orElse(null)));
+                .ahead(() -> check(request, hosts(request.routers()), dirty().orElse(null), meanwhile));
         checkOwnStore(request);
         return Parallel.await(checking);
     }
@@ -197,7 +207,10 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** {@code desired} is what {@link #check} gave for {@code request}. */
     public Preview preview(Request request, DesiredState desired) {
-        ArchiveView source = source(request.from()).view();
+        // Only a rewind reads the groups' logs, and none is made from another store.
+        ArchiveView source = request.from() == null
+                ? source(null).view()
+                : source(request.from()).viewOnDemand();
         Hosts hosts = hosts(request.routers());
         return new Preview(
                 request.narrow(source),
@@ -233,7 +246,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     /** Sets the cluster against what {@code request} would leave, so without what has been erased since. */
     public SourceComparison comparison(Request request) {
         Hosts hosts = hosts(request.routers());
-        ClusterAt past = past(request, source(request.from()).view(), HeededErasures.FOR_WRITING);
+        ArchiveView source = source(request.from()).view();
+        ClusterAt stored = ClusterAt.of(request.narrow(source), request.time());
+        ClusterAt past = heeded(request, source, stored, HeededErasures.FOR_WRITING);
         return new SourceComparison(
                 hosts,
                 request,
@@ -347,7 +362,11 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     DesiredState check(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        return FreshView.retrying(() -> checkOnce(request, hosts, dirty));
+        return check(request, hosts, dirty, _ -> {});
+    }
+
+    private DesiredState check(Request request, Hosts hosts, @Nullable Dirty dirty, Consumer<ClusterAt> meanwhile) {
+        return FreshView.retrying(() -> checkOnce(request, hosts, dirty, meanwhile));
     }
 
     TargetArchive history() {
@@ -361,8 +380,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 clock);
     }
 
-    private ClusterAt past(Request request, ArchiveView source, Duration patience) {
-        ClusterAt stored = ClusterAt.of(request.narrow(source), request.time());
+    private ClusterAt heeded(Request request, ArchiveView source, ClusterAt stored, Duration patience) {
         Future<ClusterAt> catalogs = source.store().ahead(stored::withCatalogsRead);
         // It only has the store remember what is read for that. Whoever needs the version asks again.
         Future<String> _ = source.store().ahead(stored::version);
@@ -371,9 +389,14 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return heeding;
     }
 
-    private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
+    private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty, Consumer<ClusterAt> meanwhile) {
         ArchiveView source = source(request.from()).view();
-        ClusterAt past = past(request, source, HeededErasures.FOR_A_PLAN);
+        ClusterAt stored = ClusterAt.of(request.narrow(source), request.time());
+        Future<?> _ = source.store().ahead(() -> {
+            meanwhile.accept(stored);
+            return stored;
+        });
+        ClusterAt past = heeded(request, source, stored, HeededErasures.FOR_A_PLAN);
         DesiredState desired = new TargetFit(hosts, request, past).check(dirty);
         checkMethod(request, desired, hosts);
         RestoreMethod.of(request.method()).checkStore(request, desired, source);

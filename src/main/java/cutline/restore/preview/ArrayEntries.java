@@ -11,8 +11,11 @@ import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.past.DocumentSample;
 import cutline.restore.schema.IndexKind;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.bson.BsonDocument;
 
@@ -24,21 +27,22 @@ final class ArrayEntries {
 
     private final ClusterAt past;
     private final Sizes sizes;
-    private int sampled;
+    private final Map<UUID, Double> sampled = new HashMap<>();
 
     ArrayEntries(ClusterAt past, Sizes sizes) {
         this.past = past;
         this.sizes = sizes;
     }
 
-    /** It is 0 for all but the first few collections that are a large part of some shard. */
+    /** It is 0 for all but the first few collections that are a large part of some shard. Each is sampled once. */
     double forEachByte(CollectionAt collection, List<BsonDocument> indexes) {
         return sizes.measuredOf(collection).stream()
                 .filter(part -> sizes.of(part).bytes()
                         >= Math.max(Measuring.TELLING_BYTES, sizes.ofShard(part.shard()) / LEAST_ONE_IN))
                 .findFirst()
-                .filter(_ -> sampled++ < MOST_COLLECTIONS)
-                .map(part -> forEachByte(past, collection, part, indexes))
+                .filter(_ -> sampled.containsKey(collection.uuid()) || sampled.size() < MOST_COLLECTIONS)
+                .map(part ->
+                        sampled.computeIfAbsent(collection.uuid(), _ -> forEachByte(past, collection, part, indexes)))
                 .orElse(0.0);
     }
 

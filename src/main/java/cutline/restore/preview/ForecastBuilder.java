@@ -61,7 +61,13 @@ final class ForecastBuilder {
     private ShardRoutes routes = ShardRoutes.ALL_BY_FILES;
     private int untouched;
 
-    ForecastBuilder(DesiredState desired, Sizes sizes, LiveCatalog live, LiveAgents agents, Calibration calibration) {
+    ForecastBuilder(
+            DesiredState desired,
+            Sizes sizes,
+            ArrayEntries arrayEntries,
+            LiveCatalog live,
+            LiveAgents agents,
+            Calibration calibration) {
         Machines machines = new Machines(agents.all(), calibration.measurements());
         Map<String, FillRates> rates = new HashMap<>();
         this.calibration = calibration;
@@ -76,7 +82,7 @@ final class ForecastBuilder {
         this.desired = desired;
         this.sizes = sizes;
         this.live = live;
-        this.arrayEntries = new ArrayEntries(desired.past(), sizes);
+        this.arrayEntries = arrayEntries;
     }
 
     /** Before any {@link #write}. */

@@ -53,6 +53,7 @@ public final class Preview {
     private final Request request;
     private final Future<LiveCatalog> live;
     private final Future<Sizes> sizes;
+    private final Supplier<ArrayEntries> arrayEntries;
     private final FilePlacement placement;
     private final LiveAgents agents;
     private final Calibration calibration;
@@ -91,6 +92,7 @@ public final class Preview {
         this.live = source.store().ahead(live);
         this.sizes = source.store()
                 .ahead(() -> new Sizes(desired.past(), Lists.transform(desired.collections(), Planned::source)));
+        this.arrayEntries = Suppliers.memoize(() -> new ArrayEntries(desired.past(), Parallel.await(sizes)));
         this.placement = placement;
         this.agents = agents;
         this.calibration = calibration;
@@ -100,6 +102,11 @@ public final class Preview {
                 ? ShardRoutes.named(heartbeats.get(), desired.placement().targets())
                 : ShardRoutes.byDefault(heartbeats.get(), desired.placement().targets()));
         this.present = present;
+    }
+
+    /** For a whole restore, while it is being checked. */
+    public static void readAhead(ClusterAt past) {
+        Sizes.readAhead(past);
     }
 
     /** Refuses a rewind that would not fit the agents' disks. What cannot be read is left for them to meet and report. */
@@ -272,7 +279,8 @@ public final class Preview {
     }
 
     private ForecastBuilder draft() {
-        return new ForecastBuilder(desired, Parallel.await(sizes), Parallel.await(live), agents, calibration);
+        return new ForecastBuilder(
+                desired, Parallel.await(sizes), arrayEntries.get(), Parallel.await(live), agents, calibration);
     }
 
     /** Refuses if a member of the shards with the least to spare lacks the disk. Each shard checks its own before it builds. */

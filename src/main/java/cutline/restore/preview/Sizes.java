@@ -2,6 +2,7 @@ package cutline.restore.preview;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import cutline.archive.Group;
 import cutline.base.Budget;
 import cutline.base.Parallel;
 import cutline.past.ClusterAt;
@@ -48,6 +49,17 @@ final class Sizes {
                 .toList();
         measure(cluster, Parallel.map(READS_AT_ONCE, parts, part -> list(cluster, part)));
         collections.forEach(this::infer);
+    }
+
+    /** The manifests of the shards that are likely to be measured. It only saves time. */
+    static void readAhead(ClusterAt cluster) {
+        List<String> fullest = cluster.groups().stream()
+                .filter(group -> group.role() != Group.Role.CONFIG)
+                .map(Group::shard)
+                .sorted(Comparator.comparingLong(cluster::imageBytes).reversed())
+                .limit(SHARDS_MEASURED)
+                .toList();
+        Parallel.forEach(SHARDS_MEASURED, fullest, cluster::readAheadOfDocuments);
     }
 
     /** The fullest shard first. */
