@@ -23,11 +23,17 @@ public record HostLane(
     /** A write that is late by less than this may only be slow. */
     static final Duration GRACE = Duration.ofSeconds(3);
 
+    /** A member's agent that is up has heard of an order by then. */
+    private static final Duration LATEST_START = Duration.ofSeconds(10);
+
     /** @param until the operation's seconds so far, or in all */
     static HostLane of(Row<HostWork> row, Instant start, double until, boolean isRunning) {
         HostWork work = row.value();
-        HostWork.Tally tally =
-                HostWork.Tally.NOTHING.followedBy(WorkKind.WAITING, secondsBetween(start, work.origin()), work.tally());
+        double began = secondsBetween(start, work.origin());
+        HostWork.Tally before = !work.peers().isEmpty() && began > LATEST_START.toSeconds()
+                ? absentUntil(began)
+                : HostWork.Tally.NOTHING;
+        HostWork.Tally tally = before.followedBy(WorkKind.WAITING, began, work.tally());
         Duration nextWithin = work.nextWithin();
         boolean isAtWork = nextWithin != null && row.age().compareTo(nextWithin.plus(GRACE)) <= 0;
         List<WorkSpan> spans = tally.spans();
@@ -58,10 +64,13 @@ public record HostLane(
 
     /** Of a member that should have written a record, and has not. It is taken to be like this one. */
     HostLane silentPeer(String peer, double until) {
+        return new HostLane(peer, group, true, false, hardware, absentUntil(until));
+    }
+
+    private static HostWork.Tally absentUntil(double end) {
         HostWork.Tally nothing = HostWork.Tally.NOTHING;
-        List<WorkSpan> absent = List.of(WorkSpan.unmeasured(WorkKind.ABSENT, 0, until));
-        return new HostLane(
-                peer, group, true, false, hardware, new HostWork.Tally(absent, 0, nothing.moved(), nothing.done()));
+        return new HostWork.Tally(
+                List.of(WorkSpan.unmeasured(WorkKind.ABSENT, 0, end)), 0, nothing.moved(), nothing.done());
     }
 
     static double secondsBetween(Instant from, Instant to) {

@@ -113,7 +113,9 @@ public record Straggler(
                     successor.orElseThrow().host());
         }
         Optional<Spent> outdone = usual.filter(others -> own.own() - others.own() > STANDS_OUT * own.own());
-        Cause cause = outdone.map(own::minus).orElse(own).chief();
+        Cause cause = lost > STANDS_OUT * own.own()
+                ? causeOfLoss(lane)
+                : outdone.map(own::minus).orElse(own).chief();
         return new Straggler(
                 lane,
                 own.own(),

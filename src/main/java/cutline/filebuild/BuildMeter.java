@@ -16,6 +16,8 @@ public final class BuildMeter {
     private final ThreadLocal<long[]> workingSince = ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
     private final Map<Thread, String> waits = new ConcurrentHashMap<>();
     private final AtomicLong saves = new AtomicLong();
+    private long ofEndedStretches;
+    private long ofTheirDocuments;
     private volatile long bytesTotal;
     private volatile double share = 1;
 
@@ -25,7 +27,8 @@ public final class BuildMeter {
                 bytesTotal,
                 steps.get(),
                 saves.get(),
-                waits.values().stream().findAny().orElse(null));
+                waits.values().stream().findAny().orElse(null),
+                documentShare());
     }
 
     /** Above 0, and at most 1. */
@@ -45,6 +48,16 @@ public final class BuildMeter {
 
     void advance(long bytes) {
         bytesDone.addAndGet(bytes);
+    }
+
+    /** A stretch of {@code storedBytes} has ended. */
+    synchronized void count(long storedBytes, long documentBytes) {
+        ofEndedStretches += storedBytes;
+        ofTheirDocuments += documentBytes;
+    }
+
+    private synchronized double documentShare() {
+        return ofEndedStretches == 0 || ofTheirDocuments == 0 ? 1 : (double) ofTheirDocuments / ofEndedStretches;
     }
 
     /** This thread cannot go on, until it calls {@link #endWait}. */

@@ -143,10 +143,9 @@ public final class DiskNeed {
                 : withReserve(live(spots));
     }
 
-    /** Without the reserve, for a person to read. Dead documents are left out where a few MB suffice to find them. */
+    /** Without the reserve, for a person to read. Only folding tells the updates that add to a document from those that do not. */
     public long likely() {
-        List<Optional<Spot>> spots = sample.spots(SPOTS);
-        List<Need> needs = isCheapToFold(spots) ? live(spots) : needs(stored(spots), SPOTS, 1);
+        List<Need> needs = live(sample.spots(SPOTS));
         return lasting(needs) + spill(needs);
     }
 
@@ -186,9 +185,14 @@ public final class DiskNeed {
 
     private Folding fold(List<Optional<Spot>> spots) {
         int step = isCheapToFold(spots) ? 1 : 3;
+        // So that the few have as large a share of updates as all.
+        List<Optional<Spot>> byUpdates = spots.stream()
+                .sorted(Comparator.comparingDouble(
+                        spot -> spot.map(each -> each.stored().updates()).orElse(0.0)))
+                .toList();
         List<Spot> chosen = IntStream.range(0, spots.size())
                 .filter(number -> number % step == step / 2)
-                .mapToObj(spots::get)
+                .mapToObj(byUpdates::get)
                 .flatMap(Optional::stream)
                 .toList();
         return new Folding(Parallel.map(FOLDS_AT_ONCE, chosen, DiskNeed::folded), SPOTS / step);

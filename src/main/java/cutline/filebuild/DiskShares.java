@@ -27,7 +27,10 @@ import org.xerial.snappy.Snappy;
  */
 record DiskShares(double records, double indexes, double unsorted) {
     private static final double USUAL_INDEX_SHARE = 0.1;
-    private static final int ENTRY_OVERHEAD_BYTES = 4;
+    private static final int SPILLED_OVERHEAD_BYTES = 4;
+    /** The headers of a key's cell and of its value's, and the length of the shared prefix. */
+    private static final int CELL_OVERHEAD_BYTES = 3;
+
     private static final int RECORD_ID_BYTES = 5;
     /** No server is asked for an estimate. This is what a text index of prose takes. */
     private static final long ENTRY_BYTES_AN_ASKED_BYTE = 2;
@@ -81,7 +84,7 @@ record DiskShares(double records, double indexes, double unsorted) {
                 guessed
                         + byIndex.entries().stream()
                                         .filter(entry -> isSorted.get(entry.getKey()))
-                                        .mapToLong(entry -> entry.getValue().length + ENTRY_OVERHEAD_BYTES)
+                                        .mapToLong(entry -> entry.getValue().length + SPILLED_OVERHEAD_BYTES)
                                         .sum()
                                 / bytes);
     }
@@ -98,7 +101,7 @@ record DiskShares(double records, double indexes, double unsorted) {
         for (byte[] entry : entries.stream().sorted(Arrays::compareUnsigned).toList()) {
             int mismatch = Arrays.mismatch(previous, entry);
             int unshared = mismatch < 0 ? 0 : entry.length - mismatch;
-            total += Math.max(unshared, RECORD_ID_BYTES) + ENTRY_OVERHEAD_BYTES;
+            total += Math.max(unshared, RECORD_ID_BYTES) + CELL_OVERHEAD_BYTES;
             previous = entry;
         }
         return total;

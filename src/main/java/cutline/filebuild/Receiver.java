@@ -245,6 +245,7 @@ final class Receiver implements Destination, AutoCloseable {
                 offers.complete(stretch.number(), offer, asHeld(result));
                 missing.remove(stretch.number());
                 advance(stretch.bytes());
+                result.documentBytes().ifPresent(bytes -> context.meter().count(stretch.bytes(), bytes));
                 saveIfDue();
                 return true;
             }

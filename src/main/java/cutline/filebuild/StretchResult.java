@@ -4,6 +4,7 @@ import cutline.base.ClusterTime;
 import cutline.wiredtiger.Batch;
 import cutline.wiredtiger.TableSum;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param shares one for each of the stretch's, in any order
  */
 public record StretchResult(String build, List<Share> shares) {
+    /** Empty if some of its records are yet to be sorted, as their bytes are not told. */
+    OptionalLong documentBytes() {
+        List<Parts> records =
+                shares.stream().map(share -> share.tables().getFirst().parts()).toList();
+        return records.stream().anyMatch(parts -> parts.runs() != 0)
+                ? OptionalLong.empty()
+                : OptionalLong.of(records.stream()
+                        .mapToLong(parts -> parts.batches().valueBytes())
+                        .sum());
+    }
+
     /** @param orderedFrom as in {@link SourceCollection#orderedFrom} */
     public record Share(int collection, List<Table> tables, Marks.Saved marks, List<ClusterTime> orderedFrom) {}
 

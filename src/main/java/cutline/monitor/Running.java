@@ -76,6 +76,12 @@ public record Running(
                     : 1;
         }
 
+        /** A build merges its indexes after its last byte. */
+        boolean isFilling() {
+            Holdup holdup = progress.holdup();
+            return share() < 1 || (holdup != null && holdup.left() != null && progress.bytesTotal() > 0);
+        }
+
         /** For its bytes, which it began {@code elapsed} ago. A member that it waits for knows its recent pace. */
         Duration left(Duration elapsed) {
             return Optional.ofNullable(progress.holdup())
@@ -150,7 +156,7 @@ public record Running(
     public Optional<Duration> timeLeft(Instant now) {
         Duration elapsed = Comparators.max(Duration.ZERO, Duration.between(operation.startedAt(), now));
         List<Part> unfinished = parts.stream()
-                .filter(part -> part.state() != State.DONE && part.share() < 1)
+                .filter(part -> part.state() != State.DONE && part.isFilling())
                 .toList();
         double least = unfinished.stream().mapToDouble(Part::share).min().orElse(0);
         if (expected == null) {

@@ -130,6 +130,19 @@ class ExplanationTest {
     }
 
     @Test
+    void aMemberThatWasDownForMuchOfItIsNotSaidToHaveComputed() {
+        restore.member("a-0").then(BUILDING, COMPUTING, 200).end();
+        restore.member("a-1", 300).then(BUILDING, COMPUTING, 200).end();
+        restore.member("a-2").then(BUILDING, COMPUTING, 140).goOn(0.7);
+
+        assertThat(restore.endAt(220).last())
+                .extracting(Straggler::host, Straggler::cause, Straggler::why)
+                .startsWith(
+                        tuple("a-1", SERVER, "its agent was frozen or down for 5m"),
+                        tuple("a-2", SERVER, "its agent was frozen or down for 1m20s"));
+    }
+
+    @Test
     void aMemberThatWasLeftBehindCountsWithTheEndAndKeepsItsBar() {
         restore.member("a-0").then(BUILDING, COMPUTING, 20).end();
         restore.member("a-1").then(BUILDING, COMPUTING, 21).end();

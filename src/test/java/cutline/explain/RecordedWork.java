@@ -60,8 +60,12 @@ public final class RecordedWork {
     }
 
     Host member(String name) {
+        return member(name, 0);
+    }
+
+    Host member(String name, double begins) {
         String group = groupOf(name).name();
-        return new Host(name, 0, List.of(group + "-0", group + "-1", group + "-2"));
+        return new Host(name, begins, List.of(group + "-0", group + "-1", group + "-2"));
     }
 
     Explanation at(long seconds) {

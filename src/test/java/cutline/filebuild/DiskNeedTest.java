@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import cutline.archive.Archive;
 import cutline.base.Budget;
+import cutline.base.ClusterTime;
 import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
 import cutline.generated.DistantStore;
+import cutline.lab.generated.ClusterShape;
+import cutline.lab.generated.GeneratedCluster;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.nio.file.Path;
@@ -23,6 +28,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DiskNeedTest {
+    /** Of the small documents' one sorted index, as its spill file shows. */
+    private static final long SPILLED_BYTES_AN_ENTRY = 21;
+
     @ParameterizedTest
     @CsvSource({"30000-4-tiny, 3", "60000-4-small-tiny, 20"})
     void aSampleGivesMoreThanTheFilesAndTheirSpillButNotTwice(String shape, int indexes, @TempDir Path folder) {
@@ -48,6 +56,50 @@ class DiskNeedTest {
                 DiskNeed.estimate(ClusterAt.of(new Archive(store).view(), generated.end()), request.collections(), 0);
 
         assertThat(estimate - DiskNeed.RESERVED_BYTES).isBetween(used, 2 * used);
+    }
+
+    @Test
+    void smallDocumentsUnderManyUpdatesAreOverratedByLessThanHalf(@TempDir Path folder) {
+        MemoryStore store = new MemoryStore();
+        ClusterShape shape = new ClusterShape(1, 1_000_000, 68, ClusterShape.Contents.SMALL, false, false);
+        GeneratedCluster generated = new GeneratedCluster(store);
+        ClusterTime end = generated.join(List.of(generated.writePart(shape, 0)));
+        ClusterAt cluster = ClusterAt.of(new Archive(store).view(), end);
+        CatalogEntry entry = shape.collection();
+        CollectionAt stored = cluster.collection(entry.db(), entry.name()).orElseThrow();
+        CollectionRequest request = new CollectionRequest(
+                entry.namespace(),
+                new CollectionRequest.Source(entry.db(), entry.name(), List.of(ClusterShape.nameOf(0))),
+                List.of(),
+                entry.options(),
+                entry.indexes(),
+                null,
+                "zstd");
+        BuildMeter meter = new BuildMeter();
+        BuiltCollection built = new FileBuild(
+                        new BuildRequest(
+                                new StoreAddress("bucket", "", "http://127.0.0.1"), end, null, List.of(request)),
+                        store,
+                        folder,
+                        FileBuild.Means.of("snappy", new Budget(256 << 20, 2)),
+                        meter)
+                .run()
+                .collections()
+                .getFirst();
+        long spilled = SPILLED_BYTES_AN_ENTRY * built.documents();
+        long used = spilled
+                + built.records().fileBytes()
+                + built.indexes().stream()
+                        .mapToLong(index -> index.table().fileBytes())
+                        .sum();
+
+        DiskNeed need = new DiskNeed(
+                cluster,
+                List.of(new DiskNeed.Table(stored, stored.parts(), entry.indexes(), "zstd", false, false)),
+                new DiskNeed.Logging(0, 0));
+
+        assertThat(need.likely()).isBetween(used, used * 3 / 2);
+        assertThat(meter.progress().inDocumentBytes().bytesTotal()).isCloseTo(built.bytes(), withinPercentage(1));
     }
 
     @Test

@@ -46,6 +46,14 @@ class RunningTest {
     }
 
     @Test
+    void aMergeAfterTheLastByteIsStillToCome() {
+        Holdup merging = new Holdup("b2", "it is merging its indexes", Duration.ofSeconds(60));
+
+        assertThat(left(95, part("b", new Progress(100, 100, 0, "building files", merging))))
+                .contains(100L);
+    }
+
+    @Test
     void theFirstBytesOfABuildSetNoPace() {
         Holdup starting = new Holdup(
                 "b2", "it is building its files", MemberReport.Outlook.timeLeft(Duration.ofSeconds(20), 0.001));

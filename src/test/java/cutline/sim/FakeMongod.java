@@ -106,6 +106,11 @@ final class FakeMongod {
                 : ClusterTime.of(oplog.get(count - 1).time(), 1);
     }
 
+    void exitAtABadBlock() {
+        kill();
+        exitedAtABadBlock = true;
+    }
+
     boolean exitsAtEachStart() {
         return checkpoint >= 0 && replay(disk, oplog, checkpoint, oplog.size()) == null;
     }

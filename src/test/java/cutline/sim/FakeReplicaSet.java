@@ -63,6 +63,8 @@ final class FakeReplicaSet {
     boolean endsAtTheArm;
     /** Something drops it just before the arm. */
     boolean losesTheTripwire;
+    /** The server refuses the arm without waiting for a majority to hold that drop. */
+    boolean rollsTheDropBack;
 
     boolean mayLeaveSlowMembers;
 
@@ -261,8 +263,7 @@ final class FakeReplicaSet {
             member.takeCheckpoint();
         }
         if (member.folder.isDamaged && member.serves() && world.strikes(0.005)) {
-            member.kill();
-            member.exitedAtABadBlock = true;
+            member.exitAtABadBlock();
         }
         if (supervised && !member.isFrozen() && world.strikes(0.3)) {
             member.start();

@@ -40,6 +40,7 @@ public final class FilesSimulation {
     private boolean agentIsFrozen;
     private Runnable oldDisk;
     private int restores;
+    private int startsByTheOperator;
 
     /** See {@link Simulation.Seeds}. */
     public static final class Seeds implements LongConsumer {
@@ -77,6 +78,27 @@ public final class FilesSimulation {
             simulation.set.losesTheTripwire = true;
             simulation.world.run(() -> simulation.missAFailedRestore(simulation.set.members.getLast()));
         }
+    }
+
+    /** Or have the arm meet a drop that an election then rolls back, so that no search finds it. */
+    public static final class MissesTheTripwire implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            FilesSimulation simulation = new FilesSimulation(seed);
+            simulation.set.losesTheTripwire = true;
+            simulation.set.rollsTheDropBack = true;
+            simulation.world.run(() -> simulation.missAFailedRestore(simulation.set.members.getLast()));
+        }
+    }
+
+    /**
+     * The group must recover from a bad block on one member while another exits at the arm of a restore that it has missed. Returns
+     * whether that took the operator.
+     */
+    static boolean needsAStartAfterABadBlock(long seed) {
+        FilesSimulation simulation = new FilesSimulation(seed);
+        simulation.world.run(simulation::meetABadBlockBesideAnOldDisk);
+        return simulation.startsByTheOperator > 0;
     }
 
     /** Whether a member that meets the ends of two restores at once is synced afresh. */
@@ -295,6 +317,24 @@ public final class FilesSimulation {
         member.pace = 0;
     }
 
+    private void meetABadBlockBesideAnOldDisk() {
+        FakeMongod damaged = set.members.getFirst();
+        FakeMongod old = set.members.getLast();
+        start();
+        set.brakeLasts = BRAKE;
+        set.rots = damaged::equals;
+        Runnable disk = old.copyFolder();
+        restoreInTheCalm();
+        set.rots = _ -> false;
+        replaceDisk(old, disk);
+        await("its arm or its sync", () -> old.exitsAtEachStart() || old.timesSetAside > 0 || isAtRest());
+        if (damaged.folder.isDamaged && damaged.serves()) {
+            damaged.exitAtABadBlock();
+        }
+        awaitTheMembersReturn();
+        Violation.unless(isAtRest(), this, "the group has not recovered: %s", describe());
+    }
+
     /** Returns the member's run at that moment. */
     private String loseAPeerAsItIsStopped(FakeMongod member) {
         putBackAnOldDisk(member);
@@ -503,10 +543,7 @@ public final class FilesSimulation {
         set.members.forEach(member -> member.buildPace = 1);
         await("the end of a freeze", () -> !agentIsFrozen);
         world.sleep(SETTLING);
-        await("the members' return", () -> {
-            startWhatABadBlockHasStopped();
-            return isAtRest() || isBeyondHelp();
-        });
+        awaitTheMembersReturn();
         if (isBeyondHelp()) {
             return;
         }
@@ -523,6 +560,13 @@ public final class FilesSimulation {
         } else {
             goOnWithoutAMemberThatIsDown();
         }
+    }
+
+    private void awaitTheMembersReturn() {
+        await("the members' return", () -> {
+            startWhatABadBlockHasStopped();
+            return isAtRest() || isBeyondHelp();
+        });
     }
 
     private void waitForASlowMember() {
@@ -619,6 +663,7 @@ public final class FilesSimulation {
                     && member.folder.isDamaged
                     && set.members.stream().anyMatch(other -> !other.equals(member) && other.exitsAtEachStart())) {
                 member.start();
+                startsByTheOperator++;
             }
         }
     }

@@ -82,8 +82,7 @@ enum Mutant {
             "if (group.arm(plan) == StagedGroup.Arming.ARMED) { rows.raise(new ArmNotice(operation, plan.tripwireAt())); }"),
     NO_MATCH_FOR_THE_ARM("restore/files/GroupFileSwap.java", "switch (group.arm(plan)) {", """
             StagedGroup.Arming arming = group.arm(plan);
-            if (arming == StagedGroup.Arming.NOTHING_TO_ARM) { return plan; }
-            switch (arming) {"""),
+            switch (arming == StagedGroup.Arming.NOTHING_TO_ARM ? StagedGroup.Arming.ARMED : arming) {"""),
     NO_VERIFIED_MAJORITY(
             "restore/files/GroupFileSwap.java", "restarts.round()) >= membership.majority()", "restarts.round()) >= 1"),
     NO_WAIT_FOR_THE_SLOW(
@@ -160,7 +159,7 @@ enum Mutant {
             return FilesSimulation.EndsAtTheArm.class;
         }
         if (this == NO_MATCH_FOR_THE_ARM) {
-            return FilesSimulation.LosesTheTripwire.class;
+            return FilesSimulation.MissesTheTripwire.class;
         }
         if (this == NO_ANSWER_TO_A_DOUBT) {
             return Simulation.CutOffBesideALag.class;

@@ -116,6 +116,9 @@ final class SimStagedGroup implements StagedGroup {
     @Override
     public Arming arm(FileSwapPlan plan) {
         process.mayBeStruck(FakeMemberDisk.RISK * 4);
+        if (set.rollsTheDropBack) {
+            return Arming.NOTHING_TO_ARM;
+        }
         if (world.strikes(world.lastingErrors) || set.losesTheTripwire) {
             onPrimary(_ -> set.append(Kind.DROP_TRIPWIRE, id));
         }

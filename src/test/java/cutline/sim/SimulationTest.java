@@ -132,6 +132,12 @@ class SimulationTest {
     }
 
     @Test
+    void soDoesOneWhoseArmMetADropThatWasRolledBack() {
+        assertThat(failures(new FilesSimulation.MissesTheTripwire(), FIRST, FIRST + SEEDS_BESIDE_A_LAG))
+                .isEmpty();
+    }
+
+    @Test
     void theArmStopsNoMemberThatHasJoinedWithoutAnAgent() {
         assertThat(seedsThatShow(FilesSimulation::stopsAMemberWithoutLeave)).isEmpty();
     }
@@ -198,7 +204,11 @@ class SimulationTest {
 
     @Test
     void aGroupRecoversFromABadBlockBesideAMemberThatMissedTheRestore() {
-        new FilesSimulation.Seeds().accept(280275004223L);
+        assertThat(LongStream.range(0, 32)
+                        .filter(FilesSimulation::needsAStartAfterABadBlock)
+                        .toArray())
+                .as("the seeds in which the group had lost its majority")
+                .isNotEmpty();
     }
 
     @Test

@@ -44,7 +44,12 @@ final class SlowestMember {
         return switch (member.report().stage()) {
             case BUILT -> "it has its files, and is catching up with its primary";
             case READY, RESTARTING -> "it is restarting";
-            default -> "it is building its files";
+            default ->
+                member.report().bytesTotal() > 0
+                                && member.report().bytesDone()
+                                        == member.report().bytesTotal()
+                        ? "it is merging its indexes"
+                        : "it is building its files";
         };
     }
 }

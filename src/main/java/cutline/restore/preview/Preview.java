@@ -16,6 +16,7 @@ import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
+import cutline.past.ClusterAt;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileChoice;

@@ -37,9 +37,12 @@ record ExplainRules(History history, Verdict verdict) {
                 answer.text("id").equals(explained.operation().id()) && number(json, "seconds") <= passed + ROUNDING,
                 answer,
                 "is of another operation, or claims more than the " + passed + " s that have passed");
+        // A backup's members send each other nothing.
+        boolean mayBeALink = explained.operation().request().verb().equals("restore");
         require(
                 number(json, "limitSeconds") >= 0
-                        && Set.of("processor", "disk", "store", "link").contains(answer.text("limit")),
+                        && (Set.of("processor", "disk", "store").contains(answer.text("limit"))
+                                || (mayBeALink && answer.text("limit").equals("link"))),
                 answer,
                 "names no limit");
         BsonDocument spent = json.getDocument("spent");

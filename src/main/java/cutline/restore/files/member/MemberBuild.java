@@ -197,13 +197,14 @@ final class MemberBuild implements AutoCloseable {
             storeAwaySince = clock.uptime();
         }
         storeFault = now.waitingFor();
-        if (began != null && (now.steps() != progress.steps() || now.bytesTotal() != progress.bytesTotal())) {
+        if (began != null
+                && (now.steps() != progress.steps() || now.inDocumentBytes().bytesTotal() != progress.bytesTotal())) {
             builtFor = clock.since(began);
         }
         if (now.saves() > 0) {
             interruptions = 0;
         }
         Work.report(now.bytesDone(), now.bytesTotal());
-        progress = new BuildProgress(now.bytesDone(), now.bytesTotal(), now.steps());
+        progress = now.inDocumentBytes();
     }
 }
