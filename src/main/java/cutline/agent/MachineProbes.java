@@ -102,7 +102,7 @@ final class MachineProbes {
         String lastStore = last.map(Measurement::store).orElse(null);
         String store = request.store() == null ? lastStore : request.store().describe();
         Hardware kept = last.map(Measurement::hardware)
-                .map(earlier -> store != null && store.equals(lastStore) ? earlier : earlier.withoutStore())
+                .map(earlier -> store != null && store.equals(lastStore) ? earlier : earlier.withStore(null))
                 .orElse(unmeasured());
         return rows.put(
                 host,

@@ -20,6 +20,7 @@ import cutline.mongo.Failovers;
 import cutline.owner.SameStore;
 import cutline.past.ClusterAt;
 import cutline.past.Reading;
+import cutline.restore.ObviousRoute;
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
 import cutline.restore.deferred.Deferral;
@@ -51,6 +52,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
@@ -202,22 +204,33 @@ final class RestoreCommand implements Callable<Integer> {
             checkProtection(restores, asked.scope().wholeButForExceptions());
             return asked;
         });
-        if (yes && !dryRun) {
-            new MeasuredPlans(restores).beginBeside(request);
+        if (!yes || dryRun) {
+            return checkAndRun(restores, request);
         }
-        boolean needsNoPlan =
-                yes && !dryRun && !noWait && method != Method.AUTO && part.ids.isEmpty() && part.except.isEmpty();
-        return needsNoPlan && Failovers.outlast(() -> restores.isSlowToCheck(request))
-                ? runUnchecked(restores, request)
-                : checkAndRun(restores, request);
+        Future<?> measuring = new MeasuredPlans(restores).beginBeside(request);
+        if (noWait || !part.ids.isEmpty() || !part.except.isEmpty()) {
+            return checkAndRun(restores, request);
+        }
+        if (method != Method.AUTO) {
+            return Failovers.outlast(() -> restores.isSlowToCheck(request))
+                    ? runUnchecked(restores, request, measuring)
+                    : checkAndRun(restores, request);
+        }
+        Optional<ObviousRoute> obvious = Failovers.outlast(() -> ObviousRoute.of(request, restores, hosts(restores)));
+        if (obvious.isEmpty()) {
+            return checkAndRun(restores, request);
+        }
+        output.note(RestorePlan.route(Request.Method.FILES, obvious.get().reason()));
+        return runUnchecked(restores, obvious.get().request(), measuring);
     }
 
     /** A refusal then comes from the leader, and so is on record like any other restore's end. */
-    private int runUnchecked(Restores restores, Request request) {
+    private int runUnchecked(Restores restores, Request request, Future<?> measuring) {
         Failovers.outlast(() -> {
             restores.checkBeforeOrder(request);
             return request;
         });
+        MeasuredPlans.letBegin(measuring);
         String id = order(restores, request, Optional.empty());
         try {
             noteOmissions(restores, request, FreshView.retrying(() -> restores.desiredBy(request)));

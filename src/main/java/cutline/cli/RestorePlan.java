@@ -64,7 +64,11 @@ record RestorePlan(
     }
 
     static String route(Forecast forecast) {
-        return "Route: " + Json.label(forecast.method()) + ", because " + forecast.reason() + ".";
+        return route(forecast.method(), forecast.reason());
+    }
+
+    static String route(Request.Method method, String reason) {
+        return "Route: " + Json.label(method) + ", because " + reason + ".";
     }
 
     static Optional<String> hardware(Forecast forecast) {

@@ -1,6 +1,7 @@
 package cutline.explain;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import cutline.archive.Group;
 import cutline.control.Operation;
@@ -67,9 +68,7 @@ public record Explanation(
         return new Explanation(
                 subject,
                 seconds,
-                Limit.longest(Multimaps.index(lanes, HostLane::group).asMap().values().stream()
-                        .map(group -> limitOf(subject.kind(), group, measuredSince))
-                        .toList()),
+                limitOf(subject.kind(), lanes, measuredSince),
                 PhaseTimes.among(lanes, seconds),
                 workers.stream()
                         .map(lane -> lane.spentBefore(until))
@@ -129,21 +128,28 @@ public record Explanation(
         return workers.isEmpty() ? lanes : workers;
     }
 
-    private static Limit limitOf(
+    private static Limit limitOf(Operation.Kind kind, List<HostLane> lanes, Function<String, Hardware> measuredSince) {
+        List<Limit.Part> groups = Multimaps.index(lanes, HostLane::group).asMap().values().stream()
+                .map(group -> partOf(kind, group, measuredSince))
+                .toList();
+        return kind == Operation.Kind.BACKUP
+                ? Limit.longest(Lists.transform(
+                        groups, group -> Limit.ofBackup(group.members().getFirst(), group.demand())))
+                : Limit.ofRestore(groups);
+    }
+
+    /** In a backup it is the holder's alone. */
+    private static Limit.Part partOf(
             Operation.Kind kind, Collection<HostLane> group, Function<String, Hardware> measuredSince) {
         HostLane furthest = group.stream()
                 .max(Comparator.comparingLong(lane -> lane.tally().done().bytes()))
                 .orElseThrow();
-        Function<HostLane, Hardware> hardware = lane -> lane.hardware().orElse(measuredSince.apply(lane.host()));
-        Demand demand = demandOf(furthest.tally());
-        return kind == Operation.Kind.BACKUP
-                ? Limit.ofBackup(hardware.apply(furthest), demand)
-                : Limit.ofRestore(
-                        group.stream()
-                                .filter(lane -> lane.isMember() || lane.equals(furthest))
-                                .map(hardware)
-                                .toList(),
-                        demand);
+        return new Limit.Part(
+                group.stream()
+                        .filter(lane -> lane.equals(furthest) || (lane.isMember() && kind != Operation.Kind.BACKUP))
+                        .map(lane -> lane.hardware().orElse(measuredSince.apply(lane.host())))
+                        .toList(),
+                demandOf(furthest.tally()));
     }
 
     /** What is left of a running operation is taken to compress as the part that is done. */

@@ -55,7 +55,7 @@ public record Straggler(
                         .thenComparingDouble(late -> late.lane().shareLeft())
                         .thenComparing(late -> late.lane().spans().getLast().kind(), Comparator.reverseOrder())
                         .reversed())
-                .map(late -> late.taking(Math.min(late.seconds(), now)))
+                .map(late -> late.until(now))
                 .toList();
     }
 
@@ -66,7 +66,7 @@ public record Straggler(
     /** A clause about the host, such as "it waited 41.0s for the store". */
     public String why() {
         double absent = lane.secondsOf(WorkKind.ABSENT);
-        boolean wasAbsent = 2 * absent > lostSeconds;
+        boolean wasAbsent = absent > lane.tally().stoodStill();
         String what = cause == causeOfLoss(lane) && lostSeconds > STANDS_OUT * causeSeconds
                 ? (wasAbsent ? "its agent was frozen or down for " : "its build stood still for ")
                         + Units.seconds(lostSeconds)
@@ -77,6 +77,21 @@ public record Straggler(
 
     private Straggler taking(double time) {
         return new Straggler(lane, time, cause, causeSeconds, usualSeconds, lostSeconds, successor);
+    }
+
+    /** Without what it has done since the operation went on without it. */
+    private Straggler until(double end) {
+        double afterwards = lane.spentBefore(Math.max(end, lane.finish()))
+                .minus(lane.spentBefore(end))
+                .on(cause);
+        return new Straggler(
+                lane,
+                Math.min(seconds, end),
+                cause,
+                causeSeconds - afterwards,
+                usualSeconds,
+                Math.min(lostSeconds, end),
+                successor);
     }
 
     private String describeCause() {

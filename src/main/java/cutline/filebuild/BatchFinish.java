@@ -27,6 +27,10 @@ record BatchFinish(BuildContext context, Receiver receiver, int threads) {
 
     private void finishTables(List<CollectionBuild> collections) {
         long memory = context.mergeBytesEach(threads);
+        context.meter()
+                .beginMerging(unfinished(collections)
+                        .mapToLong(each -> each.table().bytesToSort())
+                        .sum());
         Parallel.forEach(
                 Receiver.SYNCS_AT_ONCE,
                 unfinished(collections)

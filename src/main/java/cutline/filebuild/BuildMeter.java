@@ -18,6 +18,8 @@ public final class BuildMeter {
     private final AtomicLong saves = new AtomicLong();
     private long ofEndedStretches;
     private long ofTheirDocuments;
+    private final AtomicLong merged = new AtomicLong();
+    private volatile long toMerge;
     private volatile long bytesTotal;
     private volatile double share = 1;
 
@@ -28,7 +30,8 @@ public final class BuildMeter {
                 steps.get(),
                 saves.get(),
                 waits.values().stream().findAny().orElse(null),
-                documentShare());
+                documentShare(),
+                Math.min(1, (double) merged.get() / Math.max(1, toMerge)));
     }
 
     /** Above 0, and at most 1. */
@@ -58,6 +61,15 @@ public final class BuildMeter {
 
     private synchronized double documentShare() {
         return ofEndedStretches == 0 || ofTheirDocuments == 0 ? 1 : (double) ofTheirDocuments / ofEndedStretches;
+    }
+
+    void beginMerging(long bytes) {
+        merged.set(0);
+        toMerge = bytes;
+    }
+
+    void merged(long bytes) {
+        merged.addAndGet(bytes);
     }
 
     /** This thread cannot go on, until it calls {@link #endWait}. */

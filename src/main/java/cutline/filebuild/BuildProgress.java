@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param saves how often this process has saved work, which no crash can then undo
  * @param waitingFor the store's error, while a call to it keeps failing
  * @param documentShare of the stored bytes so far, that have come to documents. The rest were changes, or superseded
+ * @param mergedShare of the entries that its latest batch has to merge
  */
 public record BuildProgress(
         long bytesDone,
@@ -17,7 +18,8 @@ public record BuildProgress(
         long steps,
         long saves,
         @Nullable String waitingFor,
-        double documentShare) {
+        double documentShare,
+        double mergedShare) {
     public static final BuildProgress NONE = new BuildProgress(0, 0, 0);
 
     public BuildProgress(long bytesDone, long bytesTotal, long steps) {
@@ -25,12 +27,18 @@ public record BuildProgress(
     }
 
     public BuildProgress(long bytesDone, long bytesTotal, long steps, long saves, @Nullable String waitingFor) {
-        this(bytesDone, bytesTotal, steps, saves, waitingFor, 1);
+        this(bytesDone, bytesTotal, steps, saves, waitingFor, 1, 0);
     }
 
     /** For a person, who knows the size of the data and not that of its log. */
     public BuildProgress inDocumentBytes() {
         return new BuildProgress(
-                (long) Math.ceil(documentShare * bytesDone), (long) Math.ceil(documentShare * bytesTotal), steps);
+                (long) Math.ceil(documentShare * bytesDone),
+                (long) Math.ceil(documentShare * bytesTotal),
+                steps,
+                0,
+                null,
+                1,
+                mergedShare);
     }
 }

@@ -156,6 +156,7 @@ final class TableBuild implements AutoCloseable {
         DuplicateCheck duplicates = shape.isUnique() ? new DuplicateCheck() : null;
         Repeats repeats = shape.getsRepeats() ? new Repeats() : null;
         while (writeSome(entries, part, duplicates, repeats)) {
+            context.meter().merged(BYTES_A_STEP);
             context.step();
         }
         part.end();

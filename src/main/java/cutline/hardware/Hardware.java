@@ -55,8 +55,8 @@ public record Hardware(
         };
     }
 
-    public Hardware withoutStore() {
-        return new Hardware(cores, coreSpeed, disk, null, peers);
+    public Hardware withStore(@Nullable StoreRates other) {
+        return new Hardware(cores, coreSpeed, disk, other, peers);
     }
 
     public Hardware receiving(@Nullable PeerRates fromPeers) {

@@ -1,7 +1,9 @@
 package cutline.hardware;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Ordering;
+import com.google.common.math.Quantiles;
 import cutline.base.Units;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +40,39 @@ public record Limit(double seconds, Resource resource, String bound) {
         public String label() {
             return Ascii.toLowerCase(name());
         }
+    }
+
+    /** One group's members, and what they must restore. */
+    public record Part(List<Hardware> members, Demand demand) {}
+
+    /**
+     * Of groups that work side by side. They read one store, and among many probes of it some meet a bad moment. So no member is
+     * taken to read it more slowly than the median of all.
+     */
+    public static Limit ofRestore(List<Part> groups) {
+        List<StoreRates> rates = groups.stream()
+                .flatMap(group -> group.members().stream())
+                .flatMap(member -> Stream.ofNullable(member.store()))
+                .toList();
+        UnaryOperator<Hardware> raised = groups.size() < 2 || rates.isEmpty()
+                ? UnaryOperator.identity()
+                : withStoreOfAtLeast(Math.round(
+                        Quantiles.median().compute(Lists.transform(rates, StoreRates::shareBytesPerSecond))));
+        return longest(Lists.transform(
+                groups, group -> ofRestore(group.members().stream().map(raised).toList(), group.demand())));
+    }
+
+    private static UnaryOperator<Hardware> withStoreOfAtLeast(long share) {
+        return member -> {
+            StoreRates own = member.store();
+            return own == null
+                    ? member
+                    : member.withStore(new StoreRates(
+                            Math.max(share, own.shareBytesPerSecond()),
+                            own.readers(),
+                            Math.max(share, own.bestBytesPerSecond()),
+                            own.machineSecondsPerByte()));
+        };
     }
 
     /** Until a majority of one group's {@code members} hold the data. They may divide the fetching and the codecs. */

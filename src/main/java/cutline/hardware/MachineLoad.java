@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A reading of the machine's processor counters, in the kernel's ticks. */
+/** A reading of the machine's processor counters, in the kernel's ticks. This process counts with its children, such as a build's JVM that is starting. */
 record MachineLoad(long all, long idle, long ofThisProcess) {
     private static final Path COUNTERS = Path.of("/proc/stat");
     private static final Duration TICK = Duration.ofMillis(10);
@@ -34,10 +34,11 @@ record MachineLoad(long all, long idle, long ofThisProcess) {
         return new MachineLoad(
                 Arrays.stream(ticks).sum(),
                 IDLE_KINDS.stream().mapToLong(kind -> ticks[kind]).sum(),
-                ProcessHandle.current()
-                        .info()
-                        .totalCpuDuration()
-                        .orElse(Duration.ZERO)
+                Stream.concat(
+                                Stream.of(ProcessHandle.current()),
+                                ProcessHandle.current().children())
+                        .flatMap(process -> process.info().totalCpuDuration().stream())
+                        .reduce(Duration.ZERO, Duration::plus)
                         .dividedBy(TICK));
     }
 

@@ -34,6 +34,9 @@ public record Measuring(Control control, Clock clock) {
     /** On a shard with less, fixed costs set a restore's time whatever the hardware. */
     public static final long TELLING_BYTES = 100_000_000;
 
+    /** In which the agents hear a request and time their links, before a restore gives their machines other work. */
+    public static final Duration HEAD_START = Duration.ofSeconds(1);
+
     /** With less, the probes would be a notable part of the work that they are for. */
     private static final long WORTH_UNASKED_BYTES = 4_000_000_000L;
 
@@ -74,14 +77,15 @@ public record Measuring(Control control, Clock clock) {
         return asked.isPresent();
     }
 
-    /** For a restore that nobody is to hold up. The agents are idle while it is checked, but the store is not, so that is left out. */
-    public void beginBeforeRestore(@Nullable StoreAddress from, long largestShardBytes) {
-        if (largestShardBytes >= WORTH_UNASKED_BYTES) {
-            ask(null, false, row -> row.age().compareTo(KEPT_UNASKED) < 0);
-        }
+    /** For a restore that nobody is to hold up. The agents are idle while it is checked, but the store is not, so that is left out. True if they were asked. */
+    public boolean beginBeforeRestore(@Nullable StoreAddress from, long largestShardBytes) {
+        boolean asked = largestShardBytes >= WORTH_UNASKED_BYTES
+                && ask(null, false, row -> row.age().compareTo(KEPT_UNASKED) < 0)
+                        .isPresent();
         if (from != null && largestShardBytes >= TELLING_BYTES) {
             sources().put(Rows.ONLY, from);
         }
+        return asked;
     }
 
     /** For the estimate of a recovery from the cluster's own store. It does not wait. */

@@ -194,7 +194,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         RestoreMethod.of(request.method()).check(request, desired, hosts, this);
     }
 
-    private void requireSupport(Request request) {
+    void requireSupport(Request request) {
         LiveAgents agents = LiveAgents.of(control());
         agents.requireSupport(LiveAgents.restoreBy(request.method().name()));
         if (request.scope().choice() != null) {

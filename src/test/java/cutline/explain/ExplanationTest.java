@@ -138,7 +138,7 @@ class ExplanationTest {
         assertThat(restore.endAt(220).last())
                 .extracting(Straggler::host, Straggler::cause, Straggler::why)
                 .startsWith(
-                        tuple("a-1", SERVER, "its agent was frozen or down for 5m"),
+                        tuple("a-1", SERVER, "its agent was frozen or down for 3m40s"),
                         tuple("a-2", SERVER, "its agent was frozen or down for 1m20s"));
     }
 
@@ -158,6 +158,7 @@ class ExplanationTest {
                         Straggler::seconds,
                         late -> late.lane().finish())
                 .containsExactly("a-2", DISK, 30.0, 80.0);
+        assertThat(explanation.last().getFirst().causeSeconds()).isEqualTo(30);
     }
 
     @Test

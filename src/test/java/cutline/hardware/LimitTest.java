@@ -61,6 +61,16 @@ class LimitTest {
     }
 
     @Test
+    void oneSlowProbeOfTheStoreAmongManyDoesNotSetTheLimit() {
+        PeerRates peers = new PeerRates(1_000_000_000, 0);
+        Limit.Part usual = new Limit.Part(Collections.nCopies(3, TUNNELLED.receiving(peers)), SHARD);
+        Hardware unlucky = TUNNELLED.receiving(peers).withStore(new StoreRates(20_000_000, 3, 62_500_000, 0));
+
+        assertThat(Limit.ofRestore(List.of(usual, new Limit.Part(Collections.nCopies(3, unlucky), SHARD), usual)))
+                .isEqualTo(Limit.ofRestore(List.of(usual)));
+    }
+
+    @Test
     void aSlowDiskCountsOnlyIfTheMajorityNeedsIt() {
         Hardware slow = new Hardware(2, 1.0, new DiskRates(125_000_000, 62_500_000), TUNNELLED.store());
 

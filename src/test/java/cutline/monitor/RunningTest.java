@@ -54,6 +54,13 @@ class RunningTest {
     }
 
     @Test
+    void aBuildsTimeLeftFallsAsItMerges() {
+        assertThat(MemberReport.Outlook.timeLeft(Duration.ofSeconds(189), 1, 0)).isEqualTo(Duration.ofSeconds(21));
+        assertThat(MemberReport.Outlook.timeLeft(Duration.ofSeconds(205), 1, 0.8))
+                .isEqualTo(Duration.ofSeconds(5));
+    }
+
+    @Test
     void theFirstBytesOfABuildSetNoPace() {
         Holdup starting = new Holdup(
                 "b2", "it is building its files", MemberReport.Outlook.timeLeft(Duration.ofSeconds(20), 0.001));

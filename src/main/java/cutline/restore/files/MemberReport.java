@@ -88,7 +88,12 @@ public record MemberReport(
 
         /** Of a build that has done {@code shareOfBytes} in {@code builtFor}, at that pace. */
         public static Duration timeLeft(Duration builtFor, double shareOfBytes) {
-            double share = Math.clamp(shareOfBytes, LEAST_SHARE, MOST_SHARE);
+            return timeLeft(builtFor, shareOfBytes, 0);
+        }
+
+        /** The same for one that may have merged some of its entries since its last byte. */
+        public static Duration timeLeft(Duration builtFor, double shareOfBytes, double mergedShare) {
+            double share = Math.clamp(shareOfBytes, LEAST_SHARE, MOST_SHARE) + (1 - MOST_SHARE) * mergedShare;
             return Duration.ofSeconds((long) Math.ceil(builtFor.toMillis() / 1000.0 * (1 - share) / share));
         }
     }

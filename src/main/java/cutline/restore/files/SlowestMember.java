@@ -3,6 +3,7 @@ package cutline.restore.files;
 import cutline.control.Holdup;
 import cutline.restore.files.MemberProgress.MemberState;
 import cutline.restore.files.MemberReport.Stage;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,8 @@ final class SlowestMember {
     /** Farthest from the end first. One that is ready only waits for its turn, so it comes after one that has it. */
     private static final List<Stage> AT_WORK =
             List.of(Stage.CHECKING, Stage.BUILDING, Stage.BUILT, Stage.RESTARTING, Stage.READY);
+
+    private static final Duration A_RESTART = Duration.ofSeconds(10);
 
     private SlowestMember() {}
 
@@ -37,19 +40,23 @@ final class SlowestMember {
     }
 
     private static String reason(MemberState member) {
-        boolean away = !member.member().hasAgent() || !(member.member().up() || member.is(Stage.RESTARTING));
-        if (away || member.hasStalled() || !member.report().note().isEmpty()) {
+        MemberReport report = member.report();
+        boolean hasAllBytes = report.bytesTotal() > 0 && report.bytesDone() == report.bytesTotal();
+        // Its last reports may not have been heard yet, as the doorbell is on the primary, which restarts too.
+        boolean restarts = member.is(Stage.RESTARTING)
+                || (hasAllBytes
+                        && !member.member().up()
+                        && member.member().downFor().compareTo(A_RESTART) < 0);
+        boolean away = !member.member().hasAgent() || !(member.member().up() || restarts);
+        if (away || member.hasStalled() || !report.note().isEmpty()) {
             return member.trouble();
         }
-        return switch (member.report().stage()) {
-            case BUILT -> "it has its files, and is catching up with its primary";
-            case READY, RESTARTING -> "it is restarting";
-            default ->
-                member.report().bytesTotal() > 0
-                                && member.report().bytesDone()
-                                        == member.report().bytesTotal()
-                        ? "it is merging its indexes"
-                        : "it is building its files";
-        };
+        if (restarts || member.is(Stage.READY)) {
+            return "it is restarting";
+        }
+        if (member.is(Stage.BUILT)) {
+            return "it has its files, and is catching up with its primary";
+        }
+        return hasAllBytes ? "it is merging its indexes" : "it is building its files";
     }
 }

@@ -65,6 +65,11 @@ public final class Preflight {
         requireNoneRunning(hosts, request, clock);
     }
 
+    /** The part of {@link #checkAsClient} that could refuse files and allow a load. It needs nothing from the store. */
+    public static void checkRestartsAsClient(Hosts hosts, Request request) {
+        new Privileges(level(request)).requireOfInstalledRole(hosts.leading());
+    }
+
     /** The part of {@link #checkAsClient} that depends on the route. */
     public static void requireNoneRunning(Hosts hosts, Request request, Clock clock) {
         new RunningOperations(

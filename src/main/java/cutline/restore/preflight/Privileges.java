@@ -66,14 +66,27 @@ public final class Privileges {
                 .flatMap(name -> name.holdsBuckets() ? Stream.of(BUCKETS, VIEWS) : Stream.of(name.collection()))
                 .collect(Collectors.toSet());
         this.level = level;
-        this.needed = level.definitions().stream()
-                .skip(Access.BACKUP.definitions().size())
-                .flatMap(role -> role.getArray("privileges").stream().map(BsonValue::asDocument))
+        this.needed = beyondBackups(level)
                 .filter(privilege -> !FOR_RENAMES_TOGETHER.contains(privilege))
                 .filter(privilege -> isNeeded(privilege.getDocument(RESOURCE), met))
-                .filter(privilege ->
-                        method == Request.Method.FILES || actions(privilege).noneMatch("shutdown"::equals))
+                .filter(privilege -> method == Request.Method.FILES || !isForRestarts(privilege))
                 .toList();
+    }
+
+    /** Only what a restore by files needs and a load does not. */
+    Privileges(Access level) {
+        this.level = level;
+        this.needed = beyondBackups(level).filter(Privileges::isForRestarts).toList();
+    }
+
+    private static Stream<BsonDocument> beyondBackups(Access level) {
+        return level.definitions().stream()
+                .skip(Access.BACKUP.definitions().size())
+                .flatMap(role -> role.getArray("privileges").stream().map(BsonValue::asDocument));
+    }
+
+    private static boolean isForRestarts(BsonDocument privilege) {
+        return actions(privilege).anyMatch("shutdown"::equals);
     }
 
     /** For an agent: what its own login may do on one group. */

@@ -285,8 +285,8 @@ final class Workload {
 
     /** Empty unless the hardware has been measured, and there is enough to fill for that to matter. */
     Optional<HardwareBound> hardwareBound() {
-        Limit least = Limit.longest(stagedBytes.keySet().stream()
-                .map(shard -> Limit.ofRestore(rates(shard).members(), demand(stagedBytes(shard))))
+        Limit least = Limit.ofRestore(stagedBytes.keySet().stream()
+                .map(shard -> new Limit.Part(rates(shard).members(), demand(stagedBytes(shard))))
                 .toList());
         return stagedBytes.keySet().stream()
                 .filter(shard -> !rates(shard).equals(rates(shard).unmeasured()))

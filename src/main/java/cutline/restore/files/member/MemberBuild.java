@@ -80,8 +80,8 @@ final class MemberBuild implements AutoCloseable {
         if (progress.equals(BuildProgress.NONE)) {
             return null;
         }
-        return MemberReport.Outlook.timeLeft(
-                builtFor, (double) progress.bytesDone() / Math.max(1, progress.bytesTotal()));
+        double shareOfBytes = (double) progress.bytesDone() / Math.max(1, progress.bytesTotal());
+        return MemberReport.Outlook.timeLeft(builtFor, shareOfBytes, shareOfBytes < 1 ? 0 : progress.mergedShare());
     }
 
     BuildProgress progress() {
