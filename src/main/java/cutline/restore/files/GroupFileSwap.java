@@ -18,6 +18,7 @@ import cutline.restore.files.StagedGroup.Membership;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -33,6 +34,10 @@ public final class GroupFileSwap {
     private static final Duration POLL = Duration.ofMillis(25);
     private static final Duration SLOW_POLL = Duration.ofMillis(500);
     private static final Duration SLOW_AFTER = Duration.ofMinutes(1);
+    /** A holder shares its machine with a build, so it looks only this often in the time that the first to end has left. */
+    private static final int LOOKS_AT_A_BUILD = 50;
+
+    private static final int LOOKS_A_REFRESH = 10;
     private static final Duration REFRESH_EVERY = Duration.ofSeconds(1);
 
     /** For how long members that have stalled are waited for, when the restore cannot go on without them. */
@@ -96,17 +101,19 @@ public final class GroupFileSwap {
     public BuiltFiles awaitBuilt() {
         Membership membership = group.membership();
         Duration membersReadAt = clock.uptime();
+        Duration refreshAfter = REFRESH_EVERY;
         while (true) {
             Optional<BuiltFiles> built = rows.built().value();
             if (built.isPresent()) {
                 return built.get();
             }
-            if (clock.since(membersReadAt).compareTo(REFRESH_EVERY) >= 0) {
+            if (clock.since(membersReadAt).compareTo(refreshAfter) >= 0) {
                 membership = group.membership();
                 membersReadAt = clock.uptime();
             }
             List<MemberState> members = observe(membership);
             requireMajorityPossible(members, membership);
+            refreshAfter = Comparators.max(REFRESH_EVERY, pauseFor(members).multipliedBy(LOOKS_A_REFRESH));
             pause("building files", members);
         }
     }
@@ -436,6 +443,19 @@ public final class GroupFileSwap {
                         .or(() -> SlowestMember.among(
                                 members.stream().filter(MemberState::hasStalled).toList()))
                         .orElse(null));
-        heldLease.pause(clock.since(began).compareTo(SLOW_AFTER) < 0 ? POLL : SLOW_POLL);
+        heldLease.pause(pauseFor(members));
+    }
+
+    private Duration pauseFor(List<MemberState> members) {
+        Duration untilNews = members.stream()
+                .filter(member -> isAwaited(member) && !member.is(Stage.VERIFIED))
+                .map(member -> member.is(Stage.BUILDING)
+                        ? Objects.requireNonNullElse(member.report().outlook().buildLeft(), Duration.ZERO)
+                        : Duration.ZERO)
+                .min(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
+        return clock.since(began).compareTo(SLOW_AFTER) < 0
+                ? Comparators.min(SLOW_POLL, Comparators.max(POLL, untilNews.dividedBy(LOOKS_AT_A_BUILD)))
+                : SLOW_POLL;
     }
 }
