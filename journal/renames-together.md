@@ -35,6 +35,7 @@ These were not built:
 | Step | Its fence | If the leader dies after it |
 |---|---|---|
 | Freeze the outgoing collections with `allowMigrations: false`, and end their migrations | A transaction that needs staging's entry | A successor goes on. After a failure, whoever tidies up thaws them |
+| Put a [bar](#keeping-moveprimary-out) on every shard, and wait for a `movePrimary` that is running | A bar is created under a name of its own, and renamed only if the leader still leads. `applyOps` would need a login that may do anything | Whoever tidies up drops the bars, but not while a rename is unfinished |
 | Give staging's entries the new names, with a new epoch and a mark | The same. Whoever tidies up first writes to staging's entries, which fails while that transaction is open | The mark names both collections, so any agent can finish. That is done before any staging is dropped |
 | Teach the shards that know the name, and wait until they have stored it, which makes their secondaries forget | It only reads | It is repeated, as it is after any election |
 | Rename on each shard, and once every owner has the new collection, drop the old one on the other shards | UUIDs | The same |
@@ -48,6 +49,22 @@ The frozen plan says which collections go this way. If one leader went this way 
 I had no first step. The new entry forbade migrations, and I expected teaching to abort a running one, as it does for the coordinator.
 But a migration whose commit had just failed found another UUID under the name, and deleted its record without telling the recipient. That then refused the name's reads and writes until the test ended.
 So migrations are now ended under the old entry. A donor's operation is waited for as well as its record, since it asks whether it may migrate before it records anything.
+
+## Keeping `movePrimary` out
+
+A move passes the write block. It copies every collection of the old home that the config group does not list, and then drops it there.
+From the decision until the home has renamed, the home's staging parts are such collections. So a move [took them away](bugs/move-amid-renames-together.md).
+
+| Option | Verdict |
+|---|---|
+| Keep staging's entry beside the new one until the shards have followed | Two entries would share one UUID, and so one set of ranges. Dropping staging would delete the restored collection's |
+| Rename on the shards first | A new name is then the one that is not listed |
+| Rename on the home first | The other shards' parts turn a move away only if its recipient has one |
+| Mark every shard as draining, which no move may go to | The balancer would empty them |
+| Give every shard an empty, unlisted collection of one name in each database | **Chosen.** A move first checks that its recipient has none of what it would copy, and fails before it has changed anything |
+
+The bars are created before the write block, and dropped after it. Under the block they are only listed.
+A shard that is added after that has none. Should a move go there within those seconds, the restore fails as dirty and each shard keeps its old part.
 
 ## Result
 
@@ -68,5 +85,5 @@ Unsharded collections were already renamed on their shard, but each first asked 
 
 - A change stream sees a rename from each shard, where the coordinator hides all but one.
 - The role needs six more privileges. With older roles, the server renames as before.
-- No lock keeps `movePrimary` out. One that is running is waited for. One that begins between the second step and the fourth can take a shard's copy for an unsharded collection, and the proof then fails the restore. That case was reasoned out, and not run.
+- A client's `movePrimary` of those databases fails for some seconds, with a message about an orphaned collection.
 - It writes tables that MongoDB documents as internal. `RenamesTogetherIT` takes `-Dmongodb=VERSION`, and should be run on each new release of the server. It passed on 7.0 and 8.0. On 8.3, with a config shard, only its test of stale routers was run, and passed.

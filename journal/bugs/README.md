@@ -144,6 +144,8 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`$out` and a reshard stored the documents of an excluded collection](working-collection-is-stored.md)
 - [Renames together could drop both copies of a shard's part](rename-drops-both-copies.md)
 - [A lasting refusal lost a rename's mark](refused-rename-loses-its-mark.md)
+- [A `movePrimary` amid renames together took a shard's part](move-amid-renames-together.md)
+- [A refused rename left its staging on a shard](refused-rename-leaves-staging.md)
 
 ## One `_id` on several shards, an orphan or a migration
 

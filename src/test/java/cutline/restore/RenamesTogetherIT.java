@@ -3,6 +3,8 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.client.MongoClients;
+import java.util.function.Supplier;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
 import com.mongodb.ReadPreference;
@@ -20,12 +22,14 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
+import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.Swap;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.schema.RoutingEntries;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -121,9 +125,9 @@ class RenamesTogetherIT {
     @Test
     void aSuccessorFinishesWhatOnlyOneShardHasFollowed() {
         spoil();
-        Cli.Running restore;
-        try (Trap trap = Trap.on(sandbox.cluster().shard(1).primary().client(), "renameCollection")) {
-            restore = cluster.start(good);
+        Trap deciding = holdDecision();
+Cli.Running restore = cluster.start(good);
+try (Trap trap = once(deciding, () -> Trap.on(sandbox.cluster().shard(1).primary().client(), "renameCollection"))) {
             trap.awaitHits(1);
             assertThat(unfinished()).isEqualTo(NAMES.size());
             for (Node member : sandbox.cluster().config().members()) {
@@ -140,11 +144,11 @@ class RenamesTogetherIT {
     @Test
     void aRefusalInTheMiddleFailsTheRestoreAndLeavesTheShardsAgreeing() {
         spoil();
-        sandbox.cluster().shard(1).primary().admin(Document.parse("""
-                {configureFailPoint: 'failCommand', mode: {times: 1},
-                 data: {failCommands: ['renameCollection'], errorCode: 8, appName: 'cutline'}}"""));
+        Trap deciding = holdDecision();
+        Cli.Running restore = cluster.start(good);
+        once(deciding, () -> refuseRenames(sandbox.cluster().shard(1).primary(), "{times: 1}"));
 
-        Cli.Result failed = cluster.attempt(good);
+        Cli.Result failed = restore.await();
 
         assertThat(failed.status()).isEqualTo(1);
         assertThat(failed.json().getString("reason")).contains("mixed state");
@@ -157,17 +161,18 @@ class RenamesTogetherIT {
     void aLastingRefusalIsFinishedOnceItEnds() {
         spoil();
         Node home = sandbox.cluster().shard(0).primary();
-        home.admin(Document.parse("""
-                {configureFailPoint: 'failCommand', mode: 'alwaysOn',
-                 data: {failCommands: ['renameCollection'], errorCode: 8, appName: 'cutline'}}"""));
+        Trap deciding = holdDecision();
+        Cli.Running restore = cluster.start(good);
+        once(deciding, () -> refuseRenames(home, "'alwaysOn'"));
         try {
-            assertThat(cluster.attempt(good).status()).isEqualTo(1);
+            assertThat(restore.await().status()).isEqualTo(1);
+            assertThatThrownBy(() -> movePrimary(1)).isInstanceOf(MongoException.class);
             assertThat(unfinished()).isEqualTo(NAMES.size());
         } finally {
-            home.admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'off'}"));
+            refuseRenames(home, "'off'");
         }
 
-        Await.until("the agents to finish the renames", () -> unfinished() == 0);
+        awaitTidying();
 
         assertAgreement();
         assertThat(shop.collection("c9").countDocuments(Fields.of("spoiled", Fields.of("$exists", false))))
@@ -184,11 +189,7 @@ class RenamesTogetherIT {
         try (Trap _ = Trap.on(shard, "count", "namespace: 'config.cache.collections', appName: 'cutline'")) {
             restore = cluster.start(good);
             Await.until("the renames to be decided", () -> unfinished() == NAMES.size());
-            BsonDocument entry = cluster.config("collections").stream()
-                    .filter(each -> Fields.text(each, "_id").equals("shop.c9"))
-                    .findAny()
-                    .orElseThrow();
-            Name staging = Name.parse(Fields.text(entry.getDocument("cutlineRename"), "from"));
+            Name staging = stagingOf("shop.c9");
             Menagerie.run(shard, "shop", "{drop: '%s', mayBypassWriteBlocking: true}".formatted(staging.collection()));
         }
 
@@ -198,6 +199,49 @@ class RenamesTogetherIT {
         assertThat(unfinished()).isEqualTo(1);
         assertThat(cluster.attempt(good).json().getString("reason")).contains("drop it on that shard directly");
         Menagerie.run(shard, "shop", "{drop: 'c9', mayBypassWriteBlocking: true}");
+        cluster.restore(good);
+        assertRestored();
+    }
+
+    @Test
+    void aMoveAmidThemIsRefusedAndOneAfterThemIsNot() {
+        spoil();
+        Node home = sandbox.cluster().shard(0).primary();
+        Trap deciding = holdDecision();
+Cli.Running restore = cluster.start(good);
+try (Trap trap = once(deciding, () -> Trap.on(home.client(), "renameCollection"))) {
+            trap.awaitHits(1);
+            // The other shard's staging would turn the move away too.
+            Await.until(
+                    "the other shard to have followed",
+                    () -> stagingOn(1).stream().allMatch(name -> name.endsWith(".bar")));
+            assertThatThrownBy(() -> movePrimary(1)).hasMessageContaining(".bar");
+        }
+
+        restore.await().succeeded();
+
+        assertRestored();
+        movePrimary(1);
+        movePrimary(0);
+    }
+
+    @Test
+    void aRefusedRenameLeavesNoStagingOnceItsNameIsDropped() {
+        shop.collection("c9").drop();
+        Node other = sandbox.cluster().shard(1).primary();
+        Trap deciding = holdDecision();
+        Cli.Running restore = cluster.start(good);
+        once(deciding, () -> refuseRenames(other, "'alwaysOn'"));
+        try (MongoClient root = MongoClients.create(sandbox.cluster().administratorUri())) {
+            assertThat(restore.await().status()).isEqualTo(1);
+            assertThat(stagingOn(1)).contains(stagingOf("shop.c9").collection());
+            collection(root, "c9").drop();
+        } finally {
+            refuseRenames(other, "'off'");
+        }
+
+        awaitTidying();
+
         cluster.restore(good);
         assertRestored();
     }
@@ -229,9 +273,9 @@ class RenamesTogetherIT {
     void aNewPrimaryFollowsWhatTheOldOneHadNot() {
         spoil();
         ReplicaSet shard = sandbox.cluster().shard(1);
-        Cli.Running restore;
-        try (Trap trap = Trap.on(shard.primary().client(), "renameCollection")) {
-            restore = cluster.start(good);
+        Trap deciding = holdDecision();
+Cli.Running restore = cluster.start(good);
+try (Trap trap = once(deciding, () -> Trap.on(shard.primary().client(), "renameCollection"))) {
             trap.awaitHits(1);
             shard.stepUp(shard.secondaries().getFirst());
         }
@@ -299,6 +343,52 @@ class RenamesTogetherIT {
     private static void assertRestored() {
         cluster.assertHolds(good);
         assertAgreement();
+        assertThat(stagingOn(0)).isEmpty();
+        assertThat(stagingOn(1)).isEmpty();
+    }
+
+    private static void awaitTidying() {
+        Await.until(
+                "the agents to finish the renames and tidy up",
+                () -> unfinished() == 0 && stagingOn(0).isEmpty() && stagingOn(1).isEmpty());
+    }
+
+    private static Trap holdDecision() {
+        MongoClient config = sandbox.cluster().config().primary().client();
+        return Trap.on(config, "insert", "namespace: 'config.placementHistory', appName: 'cutline'");
+    }
+
+    /** Sets a fault for the shards' renames of the collections, which would otherwise meet those of the bars. */
+    private static <T> T once(Trap deciding, Supplier<T> fault) {
+        try (deciding) {
+            deciding.awaitHits(1);
+            return fault.get();
+        }
+    }
+
+    private static Document refuseRenames(Node member, String mode) {
+        return member.admin(Document.parse("""
+                {configureFailPoint: 'failCommand', mode: %s,
+                 data: {failCommands: ['renameCollection'], errorCode: 8, appName: 'cutline'}}""".formatted(mode)));
+    }
+
+    private static void movePrimary(int shard) {
+        shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(shard)));
+    }
+
+    private static Name stagingOf(String decided) {
+        BsonDocument entry = cluster.config("collections").stream()
+                .filter(each -> Fields.text(each, "_id").equals(decided))
+                .findAny()
+                .orElseThrow();
+        return Name.parse(Fields.text(entry.getDocument("cutlineRename"), "from"));
+    }
+
+    private static List<String> stagingOn(int shard) {
+        MongoClient client = sandbox.cluster().shard(shard).primary().client();
+        return client.getDatabase("shop").listCollectionNames().into(new ArrayList<>()).stream()
+                .filter(Namespaces::isStaging)
+                .toList();
     }
 
     private static void assertAgreement() {

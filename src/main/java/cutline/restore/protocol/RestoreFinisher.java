@@ -177,6 +177,9 @@ public final class RestoreFinisher {
             if (switched && state.token() > FIRST_TOKEN) {
                 dropStaging(state); // An earlier leader may have stopped amid a trial.
             }
+            if (switched && state.request().scope().whole()) {
+                dropWhatRenamesLeft(state);
+            }
             if (switched && !state.isOneTransaction()) {
                 target.dropStagingRoutingCaches();
             }
@@ -186,6 +189,14 @@ public final class RestoreFinisher {
             }
             post(state, "will tidy up later: " + e.getMessage());
         }
+    }
+
+    /** Those of earlier restores too, which this one has replaced. Nothing makes new staging before it has ended. */
+    private void dropWhatRenamesLeft(State state) {
+        target.dropUnlistedStaging(_ -> State.rows(control)
+                .value(Rows.ONLY)
+                .filter(last -> last.operation().equals(state.operation()) && last.phase() == Phase.DECIDED)
+                .isPresent());
     }
 
     private static boolean isOverdue(Row<State> decided) {

@@ -82,6 +82,9 @@ public interface Target {
         return Set.of();
     }
 
+    /** Drops what {@link #renameTogether} has left on single shards, and no rename needs any more. It lists before it asks. */
+    default void dropUnlistedStaging(Predicate<Name> unwanted) {}
+
     /** Does nothing unless {@code name} is {@code uuid}. */
     void drop(Name name, UUID uuid);
 

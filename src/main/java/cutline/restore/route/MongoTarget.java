@@ -371,6 +371,14 @@ public record MongoTarget(Hosts hosts) implements Target {
             }
         }
         new Zones(hosts).removeStaging(staging);
+        dropUnlistedStaging(staging);
+    }
+
+    @Override
+    public void dropUnlistedStaging(Predicate<Name> unwanted) {
+        if (hosts.isSharded()) {
+            new UnlistedStaging(hosts).drop(unwanted);
+        }
     }
 
     @Override

@@ -13,6 +13,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.fence.Terms;
 import cutline.restore.schema.Donor;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.MoveBars;
 import cutline.restore.schema.RoutingEntries;
 import cutline.restore.schema.RoutingEntries.Decided;
 import cutline.restore.schema.RoutingEntries.Rename;
@@ -48,6 +49,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>The collections that will be replaced are frozen, and their migrations are ended.
+ *   <li>{@link MoveBars} keep {@code movePrimary} out, and one that is running is waited for.
  *   <li>The {@link RoutingEntries} take the new names. From here on the renames can only be finished.
  *   <li>Each shard that knows something else under those names is taught, which turns stale routers away.
  *   <li>Each shard renames its own copies.
@@ -74,7 +76,7 @@ record ShardedRenames(Hosts hosts) {
         Set<String> databases = databasesOf(renames);
         clearZones(renames);
         endMigrations(renames);
-        requireNoMove(databases);
+        barMoves(renames);
         new RoutingEntries(hosts).decide(renames);
         Set<Name> own = renames.stream().map(Rename::from).collect(Collectors.toSet());
         finish(own::contains, refused -> {
@@ -85,13 +87,16 @@ record ShardedRenames(Hosts hosts) {
 
     /**
      * After a restore has failed: finishes those that were decided, for the staging names that pass {@code staging}. Returns the
-     * staging names of those that a shard has not followed. They are no failure, as that would stop every later restore too.
+     * staging that those need which a shard has not followed. They are no failure, as that would stop every later restore too.
      */
     Set<Name> finishLeftovers(Predicate<Name> staging) {
         RoutingEntries entries = new RoutingEntries(hosts);
         entries.closeUndecided(staging);
         entries.thawOutgoing(staging);
-        return finish(staging, refused -> LOG.warn("a shard has not followed a rename: {}", refused.getMessage()));
+        return finish(staging, refused -> LOG.warn("a shard has not followed a rename: {}", refused.getMessage()))
+                .stream()
+                .flatMap(left -> Stream.of(left, MoveBars.beside(left)))
+                .collect(Collectors.toSet());
     }
 
     /**
@@ -121,13 +126,18 @@ record ShardedRenames(Hosts hosts) {
     }
 
     /** A move would take a copy that the config group no longer lists under its name for an unsharded collection. */
-    private void requireNoMove(Set<String> databases) {
-        Endpoint.retrying(() -> {
-            if (new PrimaryMoves(hosts).isRunning(databases::contains)) {
-                throw new MongoException(ErrorCodes.MOVE_PRIMARY_IN_PROGRESS, "a movePrimary is running");
-            }
-            return true;
-        });
+    private void barMoves(List<Rename> renames) {
+        MoveBars bars = new MoveBars(
+                hosts,
+                renames.stream().map(each -> MoveBars.beside(each.from())).collect(Collectors.toSet()));
+        durably(
+                hosts.dataGroups(),
+                () -> Endpoint.retrying(() -> {
+                    if (!bars.placeWhile(() -> !new PrimaryMoves(hosts).isRunning(databasesOf(renames)::contains))) {
+                        throw new MongoException(ErrorCodes.MOVE_PRIMARY_IN_PROGRESS, "a movePrimary is running");
+                    }
+                    return true;
+                }));
     }
 
     /** Those of the collections that go. They are by the old shard key. */

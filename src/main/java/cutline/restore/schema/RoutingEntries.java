@@ -156,6 +156,17 @@ public record RoutingEntries(Hosts hosts) {
         return byName(hosts.config(COLLECTIONS, new BsonDocument()));
     }
 
+    /** Those that are listed, and the staging and the {@link MoveBars} that an unfinished rename needs. */
+    public Set<Name> namesInUse() {
+        Map<Name, BsonDocument> entries = all();
+        Set<Name> names = new HashSet<>(entries.keySet());
+        entries.values().stream()
+                .filter(entry -> entry.containsKey(UNFINISHED))
+                .map(entry -> decided(entry).rename().from())
+                .forEach(staging -> names.addAll(List.of(staging, MoveBars.beside(staging))));
+        return names;
+    }
+
     public static UUID uuidOf(BsonDocument entry) {
         return entry.getBinary("uuid").asUuid();
     }

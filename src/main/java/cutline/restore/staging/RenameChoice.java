@@ -14,6 +14,7 @@ import cutline.restore.plan.Planned;
 import cutline.restore.preflight.Privileges;
 import cutline.restore.protocol.Swap;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.MoveBars;
 import cutline.restore.schema.RoutingEntries;
 import cutline.restore.schema.ShardCatalogs;
 import cutline.restore.schema.ShardRouting;
@@ -31,12 +32,18 @@ public record RenameChoice(RestoreContext job) {
     /** With more, the server's own rename blocks for less: it writes and deletes ranges after it has let clients in again. */
     private static final int MOST_RANGES = 10_000;
 
-    /** Before writes are blocked. A new name's home must learn its ranges under the block, and creating a table is most of that. */
+    /** Before writes are blocked, creates the tables that the switch needs: the bars, and where a new name's home will keep its ranges. */
     void prepare() {
         Set<Name> fresh = candidates();
         if (fresh.isEmpty()) {
             return;
         }
+        new MoveBars(
+                        job.hosts(),
+                        fresh.stream()
+                                .map(name -> MoveBars.of(name.db(), job.operation()))
+                                .collect(Collectors.toSet()))
+                .place();
         fresh.removeAll(new RoutingEntries(job.hosts()).all().keySet());
         Map<String, String> homes = ShardCatalogs.homes(job.hosts());
         Multimap<String, Name> byHome = ArrayListMultimap.create();
