@@ -3,6 +3,7 @@ package cutline.checker;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNull;
 
+import cutline.checker.act.ManyCollections;
 import com.google.common.base.Preconditions;
 import cutline.checker.act.Backups;
 import cutline.checker.act.BadDeploys;
@@ -56,6 +57,7 @@ record Operator(
             Step.LATE_COMMANDS,
             Step.FILES_SWAP,
             Step.FILES_SHARED,
+            Step.MANY_COLLECTIONS,
             Step.BREAK_UNDO,
             Step.DELETE_IMAGE,
             Step.OLD_BUCKET,
@@ -113,6 +115,7 @@ record Operator(
         CLONE,
         FILES_SWAP,
         FILES_SHARED,
+        MANY_COLLECTIONS,
         INDEX_KINDS,
         DEFER_INDEXES,
         CANCEL_INDEXES,
@@ -231,6 +234,7 @@ record Operator(
             case LATE_COMMANDS -> delays.deliverCommandsLate(dice);
             case FILES_SWAP -> delays.restoreByFilesWithoutAMember(dice);
             case FILES_SHARED -> delays.restoreByFilesPastAFailingPeer(dice);
+            case MANY_COLLECTIONS -> new ManyCollections(restores, nemesis).restoreAmidFaults(dice);
             case BREAK_UNDO -> deploys().undoPastFailingHolders(nemesis, dice);
             case DELETE_IMAGE -> timelines.deleteImage(dice);
             case OLD_BUCKET -> timelines.putBucketBack(dice);

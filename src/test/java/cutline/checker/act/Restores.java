@@ -360,7 +360,7 @@ public record Restores(
         return listedSince(Instant.EPOCH).getLast();
     }
 
-    private List<Picture> listedSince(Instant oldest) {
+    List<Picture> listedSince(Instant oldest) {
         return terminal.until(
                 "a time after " + oldest + " to be restorable",
                 () -> {
