@@ -3,7 +3,6 @@ package cutline.tools.bench;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import cutline.lab.sandbox.Child;
-import cutline.lab.sandbox.Folders;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,24 +60,28 @@ final class Usage {
     /** Of these JVMs' compilers, whose work is the same for any size, and varies much from run to run. */
     static Duration cpuOfCompilers(List<Child> processes) {
         return processes.stream()
-                .flatMap(child -> Stream.of(Objects.requireNonNull(
-                        new File("/proc/" + child.handle().pid() + "/task").listFiles())))
-                .map(Usage::statOf)
+                .flatMap(child ->
+                        Stream.ofNullable(new File("/proc/" + child.handle().pid() + "/task").listFiles()))
+                .flatMap(Stream::of)
+                .flatMap(thread -> read(thread.toPath().resolve("stat")).stream())
                 .filter(stat -> COMPILER.matcher(stat).find())
                 .map(stat -> userAndSystem(stat, USER_FIELD))
                 .reduce(Duration.ZERO, Duration::plus);
     }
 
-    private static String statOf(File thread) {
+    /** Empty if its process or thread has ended, which can happen at any moment. */
+    private static Optional<String> read(Path inProc) {
         try {
-            return Files.readString(thread.toPath().resolve("stat"));
+            return Optional.of(Files.readString(inProc));
         } catch (IOException ended) {
-            return "";
+            return Optional.empty();
         }
     }
 
-    private static Duration cpuOfEndedChildren(ProcessHandle process) {
-        return userAndSystem(Folders.read(Path.of("/proc/" + process.pid() + "/stat")), CHILDREN_USER_FIELD);
+    static Duration cpuOfEndedChildren(ProcessHandle process) {
+        return read(Path.of("/proc/" + process.pid() + "/stat"))
+                .map(stat -> userAndSystem(stat, CHILDREN_USER_FIELD))
+                .orElse(Duration.ZERO);
     }
 
     private static Duration userAndSystem(String stat, int userField) {
@@ -90,9 +93,8 @@ final class Usage {
     static long peakRssBytes(List<Child> processes) {
         return processes.stream()
                 .filter(Child::isAlive)
-                .flatMap(child -> PEAK_RSS.matcher(
-                                Folders.read(Path.of("/proc/" + child.handle().pid() + "/status")))
-                        .results())
+                .flatMap(child -> read(Path.of("/proc/" + child.handle().pid() + "/status")).stream())
+                .flatMap(status -> PEAK_RSS.matcher(status).results())
                 .mapToLong(match -> Long.parseLong(match.group(1)) * 1024)
                 .max()
                 .orElse(0);
