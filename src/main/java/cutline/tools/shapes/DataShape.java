@@ -16,6 +16,9 @@ public enum DataShape {
     PATHS(Unit.BYTES, 1_000, StillData::pathsForIds),
     CAPPED(Unit.BYTES, 1_000, StillData::capped),
     CLUSTERED(Unit.BYTES, 1_000, StillData::clustered),
+    SLIVERS(Unit.BYTES, 200, StillData::slivers),
+    NESTED(Unit.BYTES, 2_000, StillData::nested),
+    DEPARTMENTS(Unit.BYTES, 2_000_000, ManyTables::departments),
     TTL(Unit.BYTES, 400, StillData::halfExpired),
 
     FIFTEEN(Unit.BYTES, 2_000, IndexedData::fifteenIndexes),
@@ -45,7 +48,9 @@ public enum DataShape {
     SERIES(Unit.UPDATES, 2_000, ChangingData::firstReadings, ChangingData::laterReadings),
 
     TENANTS(Unit.TABLES, 500_000, ManyTables::tenants),
-    SHARDED(Unit.TABLES, 5_000_000, ManyTables::sharded),
+    DATABASES(Unit.TABLES, 1_000_000, ManyTables::databases),
+    ZONES(Unit.TABLES, 250_000, ManyTables::zones),
+    SHARDED(Unit.TABLES, 1_000_000, ManyTables::sharded),
     RANGES(Unit.TABLES, 10_000, ManyTables::ranges);
 
     /** What a shape's cost grows with. */
@@ -87,7 +92,7 @@ public enum DataShape {
     }
 
     public int shards() {
-        return this == SHARDED || this == RANGES ? 2 : 1;
+        return this == SHARDED || this == RANGES || this == ZONES ? 2 : 1;
     }
 
     public void writeBeforeBackup(Shop shop, long size) {

@@ -1,5 +1,8 @@
 package cutline.tools.shapes;
 
+import com.mongodb.client.model.InsertManyOptions;
+import cutline.lab.sandbox.Await;
+import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
@@ -15,6 +18,7 @@ import org.bson.types.ObjectId;
 /** Shapes of many collections or ranges, and little data. */
 final class ManyTables {
     private static final int IN_A_DATABASE = 20;
+    private static final int IN_A_ZONE = 20;
 
     private ManyTables() {}
 
@@ -27,6 +31,42 @@ final class ManyTables {
             double rank = 1 + number * 7919L % count;
             fill(shop, db, name, (int) Math.min(5_000, 10 * Math.pow(count / rank, 0.8)));
         });
+    }
+
+    /** Each has 1 MB, which is too much to count as tiny. */
+    static void departments(Shop shop, int count) {
+        Shop.sideBySide(count, number -> {
+            shop.index(Shop.DATABASE, "table" + number, "{customer: 1}", "{status: 1, at: 1}");
+            fill(shop, Shop.DATABASE, "table" + number, 1_000);
+        });
+    }
+
+    /** Each has one collection, and a view of it. */
+    static void databases(Shop shop, int count) {
+        Shop.sideBySide(count, number -> {
+            String db = "customer" + number;
+            shop.index(db, Shop.ORDERS, "{customer: 1}");
+            fill(shop, db, Shop.ORDERS, 50);
+            shop.database(db).createView("open", Shop.ORDERS, List.of(Aggregates.match(Filters.ne("status", 0))));
+        });
+    }
+
+    /** Each customer's range of one collection is in the zone of one of two shards. */
+    static void zones(Shop shop, int count) {
+        MongoDatabase admin = shop.database("admin");
+        String orders = Shop.DATABASE + "." + Shop.ORDERS;
+        for (int shard = 0; shard < 2; shard++) {
+            admin.runCommand(new Document("addShardToZone", "shard" + shard).append("zone", "zone" + shard));
+        }
+        shop.database("config")
+                .getCollection("tags")
+                .insertMany(OrderParts.list(count, number -> new Document("ns", orders)
+                        .append("min", new Document("account", number))
+                        .append("max", new Document("account", number + 1))
+                        .append("tag", "zone" + number % 2)));
+        admin.runCommand(new Document("shardCollection", orders).append("key", new Document("account", 1)));
+        shop.insert(
+                count * IN_A_ZONE, number -> new OrderParts(number).order(880).append("account", number / IN_A_ZONE));
     }
 
     /** Each is hashed over both shards. */
@@ -53,7 +93,12 @@ final class ManyTables {
         chunks.deleteMany(its);
         Shop.inBatches(count, number -> range(newest, number, count), chunks::insertMany);
         shop.database("admin").runCommand(new Document("flushRouterConfig", 1));
-        shop.insert(count, number -> new OrderParts(number).order(90));
+        // An insert gives up while the shards are still reading so many.
+        Await.until("the shards to know the ranges", () -> shop.orders().countDocuments() == 0);
+        Shop.inBatches(
+                count,
+                number -> new OrderParts(number).order(90),
+                some -> shop.orders().insertMany(some, new InsertManyOptions().ordered(false)));
     }
 
     private static Document range(Document model, int number, int count) {

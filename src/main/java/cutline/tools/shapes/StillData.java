@@ -1,5 +1,6 @@
 package cutline.tools.shapes;
 
+import java.util.List;
 import com.mongodb.client.gridfs.GridFSBuckets;
 import java.io.ByteArrayInputStream;
 import org.bson.BsonBinarySubType;
@@ -25,6 +26,27 @@ final class StillData {
                     return parts.order(90).append("_id", new Binary(BsonBinarySubType.UUID_STANDARD, parts.noise(16)));
                 })
                 .indexAsUsualAnd();
+    }
+
+    /** Of 33 bytes, as in a table of links. */
+    static void slivers(Shop shop, int count) {
+        shop.insert(count, number -> new Document("_id", number)
+                        .append("from", new OrderParts(number).below(count))
+                        .append("to", number / 7))
+                .index(Shop.DATABASE, Shop.ORDERS, "{from: 1, to: 1}");
+    }
+
+    /** Each is 20 levels deep, and every other level is an array. The innermost field is indexed. */
+    static void nested(Shop shop, int count) {
+        shop.insert(count, number -> {
+                    OrderParts parts = new OrderParts(number);
+                    Object inner = parts.below(count);
+                    for (int level = 0; level < 10; level++) {
+                        inner = List.of(new Document("part", inner).append("label", "level " + parts.below(100)));
+                    }
+                    return parts.order(400).append("part", inner);
+                })
+                .indexAsUsualAnd("{'part%s': 1}".formatted(".part".repeat(10)));
     }
 
     static void large(Shop shop, int count) {
