@@ -104,6 +104,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Old definitions](old-definitions.md) | How are indexes and options restored that a server holds but will not create? |
 | [Placing by zone](placing-by-zone.md) | Which shard gets the data of one that the target lacks? |
 | [Renames together](renames-together.md) | How are 500 sharded collections switched in within 10 s? |
+| [What many small collections fetch](fetching-small-collections.md) | Why did they fetch over twice what is stored? |
 | [What a collection costs](cost-of-a-collection.md) | Where do a restore's milliseconds for each collection go, and who decides its route? |
 | [Many ranges](many-ranges.md) | How is a collection of 300,000 ranges staged and compared? |
 | [Which document is meant](which-document-is-meant.md) | What exactly do `--id` and `--only` name? |

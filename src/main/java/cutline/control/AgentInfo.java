@@ -46,6 +46,9 @@ public record AgentInfo(
     /** Supported by an agent that can take over tiny collections and ranges that are written beside a build, and renames that go together. */
     public static final String MANY_COLLECTIONS = "many collections";
 
+    /** Supported by an agent that can take over a load whose collections are numbered in the store's order. */
+    public static final String STORE_ORDER = "store order";
+
     /**
      * What the agent can do, and why it takes no work if it does not.
      *

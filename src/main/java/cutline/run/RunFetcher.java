@@ -1,5 +1,11 @@
 package cutline.run;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import cutline.base.Budget;
@@ -16,6 +22,9 @@ final class RunFetcher {
     /** A run this small is fetched whole, with its index, and a read this small is kept for its neighbours. */
     static final int SMALL_READ_BYTES = 64 << 10;
 
+    /** Of a longer read, the blocks at the ends are too small a part to be worth keeping. */
+    private static final int SHARING_READ_BYTES = 1 << 20;
+
     /** With a store 20 to 30 ms away, this is about the 5,500 requests a second that S3 allows. */
     static final int REQUESTS_AT_ONCE = 160;
 
@@ -27,6 +36,8 @@ final class RunFetcher {
     private static final Semaphore OPENING = new Semaphore(OPENING_BYTES, true);
     /** So that a reader which comes back now and then, as the self-check does, leaves an idle agent small. */
     private static final Duration FORGET_AFTER = Duration.ofSeconds(30);
+
+    private static final Duration NEIGHBOUR_PATIENCE = Duration.ofMillis(250);
 
     private static final int MANY_VERSIONS = 20_000;
 
@@ -53,6 +64,7 @@ final class RunFetcher {
     private final ObjectStore store;
     private final Object identity = new Object();
     private final Semaphore requests = new Semaphore(REQUESTS_AT_ONCE, true);
+    private final Map<Place, CountDownLatch> onTheirWay = new ConcurrentHashMap<>();
 
     RunFetcher(ObjectStore store) {
         this.store = store;
@@ -88,7 +100,7 @@ final class RunFetcher {
             try {
                 index = LongKeys.oneAtATime(
                         length,
-                        () -> reread(run, place, () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
+                        () -> reread(run, List.of(), () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
                 index = withFilter ? index : index.withoutFilter();
                 INDEXES.put(place, index);
             } finally {
@@ -100,9 +112,8 @@ final class RunFetcher {
 
     /** Throws unless each of the extent's blocks passes its checksum. */
     byte[] read(RunRef run, Extent extent) {
-        Place place = new Place(identity, run.object(), extent.offset(), extent.length());
-        return reread(run, place, () -> {
-            byte[] bytes = bytesOf(run, place);
+        return reread(run, extent.blocks(), () -> {
+            byte[] bytes = bytesOf(run, extent);
             extent.blocks().forEach(block -> block.check(run.object(), bytes, extent.offset()));
             return bytes;
         });
@@ -110,8 +121,7 @@ final class RunFetcher {
 
     /** For a reader that checks each block as it unpacks it, and takes one that fails from {@link #read}. */
     byte[] readUnchecked(RunRef run, Extent extent) {
-        Place place = new Place(identity, run.object(), extent.offset(), extent.length());
-        return reread(run, place, () -> bytesOf(run, place));
+        return reread(run, extent.blocks(), () -> bytesOf(run, extent));
     }
 
     /** The same for the blocks and the index in one request. Throws unless the index is sound. */
@@ -127,23 +137,81 @@ final class RunFetcher {
         return store.ahead(reading);
     }
 
-    private byte[] bytesOf(RunRef run, Place place) {
+    private byte[] bytesOf(RunRef run, Extent extent) {
         if (isSmall(run)) {
-            int offset = (int) place.offset();
-            return Arrays.copyOfRange(whole(run), offset, offset + place.length());
+            int offset = (int) extent.offset();
+            return Arrays.copyOfRange(whole(run), offset, offset + extent.length());
         }
-        return place.length() <= SMALL_READ_BYTES ? getCached(place) : get(place);
+        boolean hasNeighbours = extent.length() <= SMALL_READ_BYTES
+                || (extent.length() <= SHARING_READ_BYTES && !run.firstKey().sameCollection(run.lastKey()));
+        return hasNeighbours ? getSharingBlocks(run, extent) : get(placeOf(run, extent));
     }
 
-    private <T> T reread(RunRef run, Place place, Supplier<T> reading) {
+    /** Neighbouring collections and ranges share the blocks at their ends. So those are kept, and not fetched again. */
+    private byte[] getSharingBlocks(RunRef run, Extent extent) {
+        endsOf(run, extent.blocks()).forEach(this::awaitNeighbour);
+        byte[] bytes = new byte[extent.length()];
+        Predicate<Block> recall = block -> {
+            byte[] known = SMALL_READS.getIfPresent(placeOf(run, block));
+            if (known != null) {
+                System.arraycopy(known, 0, bytes, (int) (block.offset() - extent.offset()), known.length);
+            }
+            return known != null;
+        };
+        List<Block> missing = extent.blocks().stream().dropWhile(recall).toList().reversed().stream()
+                .dropWhile(recall)
+                .toList()
+                .reversed();
+        if (missing.isEmpty()) {
+            return bytes;
+        }
+        Place place = placeOf(run, new Extent(missing));
+        CountDownLatch ended = new CountDownLatch(1);
+        endsOf(run, missing).forEach(end -> onTheirWay.put(end, ended));
+        try {
+            System.arraycopy(get(place), 0, bytes, (int) (place.offset() - extent.offset()), place.length());
+            for (Block block :
+                    place.length() <= SMALL_READ_BYTES ? missing : List.of(missing.getFirst(), missing.getLast())) {
+                int start = (int) (block.offset() - extent.offset());
+                SMALL_READS.put(placeOf(run, block), Arrays.copyOfRange(bytes, start, start + block.storedBytes()));
+            }
+            return bytes;
+        } finally {
+            endsOf(run, missing).forEach(end -> onTheirWay.remove(end, ended));
+            ended.countDown();
+        }
+    }
+
+    /** Only briefly, so that a request which hangs holds up no other. */
+    private void awaitNeighbour(Place block) {
+        CountDownLatch ended = onTheirWay.get(block);
+        if (ended != null) {
+            boolean _ = Uninterruptibles.awaitUninterruptibly(ended, NEIGHBOUR_PATIENCE);
+        }
+    }
+
+    private List<Place> endsOf(RunRef run, List<Block> blocks) {
+        return List.of(placeOf(run, blocks.getFirst()), placeOf(run, blocks.getLast()));
+    }
+
+    private <T> T reread(RunRef run, List<Block> blocks, Supplier<T> reading) {
         return store.reread(() -> {
             try {
                 return reading.get();
             } catch (Damaged damaged) {
-                SMALL_READS.invalidate(isSmall(run) ? placeOfWhole(run) : place);
+                SMALL_READS.invalidate(placeOfWhole(run));
+                blocks.forEach(block -> SMALL_READS.invalidate(placeOf(run, block)));
                 throw damaged;
             }
         });
+    }
+
+    private Place placeOf(RunRef run, Block block) {
+        return new Place(identity, run.object(), block.offset(), block.storedBytes());
+    }
+
+    private Place placeOf(RunRef run, Extent extent) {
+        return new Place(identity, run.object(), extent.offset(), extent.length());
     }
 
     private Place placeOfWhole(RunRef run) {
@@ -155,10 +223,7 @@ final class RunFetcher {
     }
 
     private byte[] whole(RunRef run) {
-        return getCached(placeOfWhole(run));
-    }
-
-    private byte[] getCached(Place place) {
+        Place place = placeOfWhole(run);
         byte[] bytes = SMALL_READS.getIfPresent(place);
         if (bytes == null) {
             bytes = get(place);

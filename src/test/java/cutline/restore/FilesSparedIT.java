@@ -115,10 +115,11 @@ class FilesSparedIT {
     }
 
     @Test
-    void mostOfACrowdOfTinyCollectionsIsLoadedAndTheRestWritten() {
+    void aCrowdOfTinyCollectionsIsLoadedAndOnlyALargerOneNeedsARestart() {
         for (int tenant = 0; tenant < 120; tenant++) {
             Menagerie.insert(files.client(), "tenants", "t" + tenant, 3, "{_id: %1$d, tags: [%1$d, 'a']}"::formatted);
         }
+        Menagerie.insert(files.client(), "tenants", "large", 400, i -> "{_id: %d, text: '%s'}".formatted(i, "x".repeat(1000)));
         Snapshot good = files.remember();
         files.client().getDatabase("tenants").drop();
         Object process = member.admin(new Document("serverStatus", 1)).get("pid");
@@ -127,13 +128,19 @@ class FilesSparedIT {
 
         files.assertHolds(good);
         assertThat(member.admin(new Document("serverStatus", 1)).get("pid")).isNotEqualTo(process);
-        assertThat(files.sandbox().cli().run("events").succeeded().out()).contains("will load 20 tiny collections");
+        assertThat(files.sandbox().cli().run("events").succeeded().out()).contains("will load 120 tiny collections");
         Map<String, List<Document>> byRoute = result.getList("collections", Document.class).stream()
                 .collect(Collectors.groupingBy(each -> each.getString("verified")));
-        assertThat(byRoute.get("written")).hasSize(100).allMatch(each -> each.get("whyLoaded") == null);
+        assertThat(byRoute.get("written")).hasSize(1).allMatch(each -> each.get("whyLoaded") == null);
         assertThat(byRoute.get("loaded"))
-                .hasSize(20)
+                .hasSize(120)
                 .allMatch(each -> each.getString("whyLoaded").contains("tiny"));
+
+        process = member.admin(new Document("serverStatus", 1)).get("pid");
+        files.restore(good, "--only", "tenants.t*");
+
+        files.assertHolds(good);
+        assertThat(member.admin(new Document("serverStatus", 1)).get("pid")).isEqualTo(process);
         files.client().getDatabase("tenants").drop();
     }
 

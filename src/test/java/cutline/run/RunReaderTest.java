@@ -124,6 +124,29 @@ class RunReaderTest {
     }
 
     @Test
+    void tinyCollectionsThatAreReadInTurnFetchTheirSharedBlocksOnce() {
+        int collections = 500;
+        Random random = new Random(1);
+        List<Version> versions = new ArrayList<>();
+        for (int number = 0; number < collections; number++) {
+            for (int id = random.nextInt(number % 10 == 0 ? 150 : 20); id >= 0; id--) {
+                byte[] body = new byte[1000];
+                random.nextBytes(body);
+                versions.add(version(key(number, id), 1, Kind.IMAGE, body));
+            }
+        }
+        List<RunRef> runs = List.of(put(memory, "run", versions));
+
+        List<Version> read = IntStream.range(0, collections)
+                .mapToObj(number -> reader.scan(runs, KeyRange.of(collection(number))).toList())
+                .flatMap(List::stream)
+                .toList();
+
+        assertThat(describe(read)).isEqualTo(describe(versions.stream().sorted().toList()));
+        assertThat(memory.bytesRead()).isEqualTo(RunRef.storedBytes(runs));
+    }
+
+    @Test
     void aRunThatCannotBeOpenedFailsEveryPieceThatItReachesAndNoOther() {
         List<RunRef> runs = disjointRuns(8_000, 1 << 20);
         RunRef lost = put(memory, "lost", List.of(image(key(0, 2_500), 10), image(key(0, 5_500), 10)));

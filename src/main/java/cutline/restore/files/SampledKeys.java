@@ -1,5 +1,7 @@
 package cutline.restore.files;
 
+import cutline.run.KeyRange;
+import cutline.run.Key;
 import com.google.common.base.Suppliers;
 import cutline.filebuild.CollectionRequest;
 import cutline.fold.CatalogEntry;
@@ -81,7 +83,7 @@ public final class SampledKeys {
         Part part = parts.getFirst();
         DocumentSample sample = new DocumentSample(past, List.of(new DocumentSample.Source(collection, part)));
         if (sample.storedBytes() <= MOST_READ_BYTES) {
-            List<byte[]> first = first(past.documents(collection, part), most);
+            List<byte[]> first = firstOfSmall(past, collection, part, most);
             return new Documents(first, () -> first);
         }
         int count = Math.clamp(most / LEAST_DOCUMENTS, 1, MOST_SPOTS);
@@ -91,6 +93,13 @@ public final class SampledKeys {
         Supplier<List<byte[]>> live = Suppliers.memoize(() -> fromEach(spots, spot -> spot.folded(bytesEach), most));
         boolean cheap = DocumentSample.bytesToFold(spots) <= MOST_READ_BYTES;
         return new Documents(cheap && !live.get().isEmpty() ? live.get() : fromEach(spots, Spot::stored, most), live);
+    }
+
+    /** A reader would fetch all of it ahead, and a crowd of these would so be fetched twice. */
+    private static List<byte[]> firstOfSmall(ClusterAt past, CollectionAt collection, Part part, int most) {
+        KeyRange head = past.group(part).narrowRange(Key.first(part.uuid()), (long) most * USUAL_DOCUMENT_BYTES);
+        List<byte[]> first = first(past.documents(collection, part, head), most);
+        return first.isEmpty() ? first(past.documents(collection, part), most) : first;
     }
 
     private static List<byte[]> fromEach(List<Spot> spots, Function<Spot, Found> reading, int most) {

@@ -13,7 +13,7 @@ import java.util.function.Function;
 public final class TinyCollections {
     static final long TINY_BYTES = 256 << 10;
 
-    /** So few cost about a second, and a restore of only small ones still goes by files, as it was asked to. */
+    /** So few cost about a second, and a restore of only them still goes by files, as it was asked to. Of more, none is written. */
     static final int MOST_WRITTEN = 100;
 
     private static final int SIZED_AT_ONCE = 16;
@@ -26,13 +26,12 @@ public final class TinyCollections {
             return collections;
         }
         Iterator<Long> sizes = Parallel.map(SIZED_AT_ONCE, collections, bytes).iterator();
-        List<T> written = new ArrayList<>();
-        int tiny = 0;
+        List<T> larger = new ArrayList<>();
         for (T collection : collections) {
-            if (sizes.next() >= TINY_BYTES || ++tiny <= MOST_WRITTEN) {
-                written.add(collection);
+            if (sizes.next() >= TINY_BYTES) {
+                larger.add(collection);
             }
         }
-        return written;
+        return collections.size() - larger.size() > MOST_WRITTEN ? larger : collections;
     }
 }

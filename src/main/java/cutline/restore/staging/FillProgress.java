@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param verified the sum of {@link #mark} over the parts that are verified and indexed
  * @param bytes of the verified collections
  * @param first see {@link FillOrder}
+ * @param inStoreOrder true if the collections are numbered by their UUIDs in the backup, and otherwise as they were given
  * @param swept null if nothing shows that the verified collections have stayed so
  * @param sealed {@code open} with its keys, which show ids and so are not for the operator's role
  */
@@ -34,13 +35,14 @@ public record FillProgress(
         long verified,
         long bytes,
         @Nullable List<Integer> first,
+        @Nullable Boolean inStoreOrder,
         @Nullable Swept swept,
         @Nullable BsonDocument sealed) {
     /** No client has changed a collection that counts as verified on {@code shard}, up to {@code to}; see {@link StagingOplogWatch}. */
     public record Swept(String shard, ClusterTime to) {}
 
     static final FillProgress START =
-            new FillProgress(0, List.of(), false, 0, 0, 0, null, new Swept("", ClusterTime.MIN), null);
+            new FillProgress(0, List.of(), false, 0, 0, 0, null, null, new Swept("", ClusterTime.MIN), null);
 
     /**
      * A collection under way. A majority holds everything up to this point.
@@ -65,7 +67,7 @@ public record FillProgress(
                 .map(position -> position.lastKey() == null ? position : Open.start(position.collection()))
                 .toList();
         BsonDocument hidden = sealing.seal(Records.toDocument(new Positions(open)));
-        return new FillProgress(next, keyless, inserted, counted, verified, bytes, first, swept, hidden);
+        return new FillProgress(next, keyless, inserted, counted, verified, bytes, first, inStoreOrder, swept, hidden);
     }
 
     List<Open> positions(Sealing sealing) {

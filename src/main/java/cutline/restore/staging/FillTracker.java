@@ -1,5 +1,6 @@
 package cutline.restore.staging;
 
+import java.util.function.BooleanSupplier;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.Sealing;
@@ -28,6 +29,7 @@ final class FillTracker {
     private final int collections;
     private final Map<Integer, Open> open = new TreeMap<>();
     private final Deque<Open> inherited;
+    private final boolean inStoreOrder;
     private FillOrder order;
     private List<Long> sizes = List.of();
     private int next;
@@ -39,8 +41,9 @@ final class FillTracker {
     private Duration lastSaved;
     private boolean savedAsInserted;
 
-    FillTracker(TaskRun taskRun, Clock clock, Sealing sealing, int collections) {
+    FillTracker(TaskRun taskRun, Clock clock, Sealing sealing, int collections, BooleanSupplier mayReorder) {
         FillProgress saved = taskRun.saved(FillProgress.class).orElse(FillProgress.START);
+        this.inStoreOrder = saved.next() == 0 ? mayReorder.getAsBoolean() : Boolean.TRUE.equals(saved.inStoreOrder());
         this.taskRun = taskRun;
         this.clock = clock;
         this.sealing = sealing;
@@ -54,6 +57,11 @@ final class FillTracker {
         this.swept = saved.swept();
         this.lastSaved = clock.uptime();
         inherited.forEach(position -> open.put(position.collection(), position));
+    }
+
+    /** How the collections are numbered. It stays as the first holder has chosen. */
+    boolean isInStoreOrder() {
+        return inStoreOrder;
     }
 
     /** Estimates differ between holders, so the order is chosen only if nothing has been saved. */
@@ -131,6 +139,7 @@ final class FillTracker {
                         verified,
                         verifiedBytes,
                         order.first(),
+inStoreOrder ? true : null,
                         swept,
                         null)
                 .withKeysSealed(sealing));

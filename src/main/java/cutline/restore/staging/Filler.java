@@ -1,5 +1,9 @@
 package cutline.restore.staging;
 
+import cutline.control.LiveAgents;
+import cutline.control.AgentInfo;
+import cutline.run.Key;
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
@@ -43,9 +47,19 @@ final class Filler {
 
     Filler(RestoreContext job, List<Planned> collections, TaskRun taskRun) {
         this.job = job;
-        this.collections = collections;
-        this.tracker =
-                new FillTracker(taskRun, job.context().clock(), job.hosts().sealing(), collections.size());
+        this.tracker = new FillTracker(
+                taskRun,
+                job.context().clock(),
+                job.hosts().sealing(),
+                collections.size(),
+                () -> collections.size() > COLLECTIONS_AT_ONCE
+                        && LiveAgents.of(job.context().control()).allSupport(AgentInfo.STORE_ORDER));
+        // Small collections share blocks with their neighbours in the store, which a reader keeps only for a while.
+        this.collections = tracker.isInStoreOrder()
+                ? collections.stream()
+                        .sorted(Comparator.comparing(each -> Key.first(each.source().uuid())))
+                        .toList()
+                : collections;
     }
 
     /** Fills the holder's own group. */

@@ -20,14 +20,14 @@ class TinyCollectionsTest {
     }
 
     @Test
-    void ofACrowdEveryLargerOneIsWrittenAndOnlyTheFirstTinyOnes() {
+    void ofACrowdEveryLargerOneIsWrittenAndNoTinyOne() {
         List<Integer> crowd = IntStream.range(0, 2000).boxed().toList();
 
         List<Integer> written = TinyCollections.worthWriting(crowd, n -> n % 500 == 0 ? TINY_BYTES : TINY_BYTES - 1);
 
         assertThat(written)
                 .isEqualTo(crowd.stream()
-                        .filter(n -> n <= MOST_WRITTEN || n % 500 == 0)
+                        .filter(n -> n % 500 == 0)
                         .toList());
     }
 }

@@ -2,6 +2,8 @@ package cutline.restore.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.collect.Lists;
 import cutline.archive.Group;
 import cutline.base.Records;
@@ -38,7 +40,7 @@ class FillTrackerTest {
 
     @Test
     void onlyASuccessorSeesTheIdThatALoadHasReached() {
-        FillTracker tracker = new FillTracker(taskRun, clock, sealing, 1);
+        FillTracker tracker = new FillTracker(taskRun, clock, sealing, 1, () -> true);
         tracker.expect(List.of(1L));
         int collection = tracker.take(1).getFirst().collection();
         Open reached = new Open(collection, 1, ID.getBytes(StandardCharsets.UTF_8), Fingerprint.NOTHING, false);
@@ -49,16 +51,28 @@ class FillTrackerTest {
         assertThat(new String(Records.toBytes(saved), StandardCharsets.ISO_8859_1))
                 .doesNotContain(ID);
         assertThat(saved.open()).containsExactly(Open.start(collection));
-        assertThat(new FillTracker(taskRun, clock, sealing, 1).take(1).getFirst())
+        assertThat(new FillTracker(taskRun, clock, sealing, 1, () -> true).take(1).getFirst())
                 .usingRecursiveComparison()
                 .isEqualTo(reached);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuccessorNumbersTheCollectionsAsTheFirstHolderDid(boolean reordered) {
+        FillTracker first = new FillTracker(taskRun, clock, sealing, 2, () -> reordered);
+        first.expect(List.of(1L, 1L));
+        first.take(2);
+        first.save();
+
+        assertThat(new FillTracker(taskRun, clock, sealing, 2, () -> !reordered).isInStoreOrder())
+                .isEqualTo(reordered);
     }
 
     @Test
     void smallCollectionsGoTogetherAndALargeOneAlone() {
         List<Long> sizes = new ArrayList<>(Collections.nCopies(100, 1000L));
         sizes.set(50, (long) FillLimits.SMALL_BYTES);
-        FillTracker tracker = new FillTracker(taskRun, clock, sealing, sizes.size());
+        FillTracker tracker = new FillTracker(taskRun, clock, sealing, sizes.size(), () -> true);
         tracker.expect(sizes);
 
         List<List<Integer>> batches = Stream.generate(() -> Lists.transform(tracker.take(4), Open::collection))
