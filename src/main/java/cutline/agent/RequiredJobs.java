@@ -62,7 +62,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             HostWork.FEATURE,
                             AgentInfo.STORE_IDENTITY,
                             AgentInfo.MANY_COLLECTIONS,
-AgentInfo.STORE_ORDER,
+                            AgentInfo.STORE_ORDER,
                             ProbeRequest.FEATURE,
                             SealingKeys.FEATURE,
                             Standbys.FEATURE,

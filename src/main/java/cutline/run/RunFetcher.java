@@ -1,20 +1,20 @@
 package cutline.run;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
 import cutline.base.Damaged;
 import cutline.store.ObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Gets the indexes and blocks of runs from one store. All fetchers of a process share one budget for their caches. */
@@ -100,7 +100,8 @@ final class RunFetcher {
             try {
                 index = LongKeys.oneAtATime(
                         length,
-                        () -> reread(run, List.of(), () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
+                        () -> reread(
+                                run, List.of(), () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
                 index = withFilter ? index : index.withoutFilter();
                 INDEXES.put(place, index);
             } finally {

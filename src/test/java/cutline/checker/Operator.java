@@ -3,7 +3,6 @@ package cutline.checker;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNull;
 
-import cutline.checker.act.ManyCollections;
 import com.google.common.base.Preconditions;
 import cutline.checker.act.Backups;
 import cutline.checker.act.BadDeploys;
@@ -14,6 +13,7 @@ import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
 import cutline.checker.act.Explaining;
 import cutline.checker.act.GivenUpIndexes;
+import cutline.checker.act.ManyCollections;
 import cutline.checker.act.Objectives;
 import cutline.checker.act.Openings;
 import cutline.checker.act.Restores;

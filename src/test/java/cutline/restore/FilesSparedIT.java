@@ -119,7 +119,8 @@ class FilesSparedIT {
         for (int tenant = 0; tenant < 120; tenant++) {
             Menagerie.insert(files.client(), "tenants", "t" + tenant, 3, "{_id: %1$d, tags: [%1$d, 'a']}"::formatted);
         }
-        Menagerie.insert(files.client(), "tenants", "large", 400, i -> "{_id: %d, text: '%s'}".formatted(i, "x".repeat(1000)));
+        Menagerie.insert(
+                files.client(), "tenants", "large", 400, i -> "{_id: %d, text: '%s'}".formatted(i, "x".repeat(1000)));
         Snapshot good = files.remember();
         files.client().getDatabase("tenants").drop();
         Object process = member.admin(new Document("serverStatus", 1)).get("pid");

@@ -3,13 +3,13 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.mongodb.client.MongoClients;
-import java.util.function.Supplier;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
 import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.Document;
@@ -126,8 +127,9 @@ class RenamesTogetherIT {
     void aSuccessorFinishesWhatOnlyOneShardHasFollowed() {
         spoil();
         Trap deciding = holdDecision();
-Cli.Running restore = cluster.start(good);
-try (Trap trap = once(deciding, () -> Trap.on(sandbox.cluster().shard(1).primary().client(), "renameCollection"))) {
+        Cli.Running restore = cluster.start(good);
+        try (Trap trap = once(
+                deciding, () -> Trap.on(sandbox.cluster().shard(1).primary().client(), "renameCollection"))) {
             trap.awaitHits(1);
             assertThat(unfinished()).isEqualTo(NAMES.size());
             for (Node member : sandbox.cluster().config().members()) {
@@ -208,8 +210,8 @@ try (Trap trap = once(deciding, () -> Trap.on(sandbox.cluster().shard(1).primary
         spoil();
         Node home = sandbox.cluster().shard(0).primary();
         Trap deciding = holdDecision();
-Cli.Running restore = cluster.start(good);
-try (Trap trap = once(deciding, () -> Trap.on(home.client(), "renameCollection"))) {
+        Cli.Running restore = cluster.start(good);
+        try (Trap trap = once(deciding, () -> Trap.on(home.client(), "renameCollection"))) {
             trap.awaitHits(1);
             // The other shard's staging would turn the move away too.
             Await.until(
@@ -273,15 +275,22 @@ try (Trap trap = once(deciding, () -> Trap.on(home.client(), "renameCollection")
     void aNewPrimaryFollowsWhatTheOldOneHadNot() {
         spoil();
         ReplicaSet shard = sandbox.cluster().shard(1);
+        // As if no router had asked it about this one. It must not have to create the table under the block.
+        MongoDatabase routing = shard.primary().client().getDatabase("config");
+        routing.getCollection("cache.collections").deleteOne(new Document("_id", "shop.c8"));
+        routing.getCollection("cache.chunks.shop.c8").drop();
         Trap deciding = holdDecision();
-Cli.Running restore = cluster.start(good);
-try (Trap trap = once(deciding, () -> Trap.on(shard.primary().client(), "renameCollection"))) {
+        Cli.Running restore = cluster.start(good);
+        deciding.awaitHits(1);
+        List<String> tables = routing.listCollectionNames().into(new ArrayList<>());
+        try (Trap trap = once(deciding, () -> Trap.on(shard.primary().client(), "renameCollection"))) {
             trap.awaitHits(1);
             shard.stepUp(shard.secondaries().getFirst());
         }
 
         restore.await().succeeded();
 
+        assertThat(tables).contains("cache.chunks.shop.c8");
         assertRestored();
     }
 
@@ -350,7 +359,9 @@ try (Trap trap = once(deciding, () -> Trap.on(shard.primary().client(), "renameC
     private static void awaitTidying() {
         Await.until(
                 "the agents to finish the renames and tidy up",
-                () -> unfinished() == 0 && stagingOn(0).isEmpty() && stagingOn(1).isEmpty());
+                () -> unfinished() == 0
+                        && stagingOn(0).isEmpty()
+                        && stagingOn(1).isEmpty());
     }
 
     private static Trap holdDecision() {

@@ -138,7 +138,8 @@ class RunReaderTest {
         List<RunRef> runs = List.of(put(memory, "run", versions));
 
         List<Version> read = IntStream.range(0, collections)
-                .mapToObj(number -> reader.scan(runs, KeyRange.of(collection(number))).toList())
+                .mapToObj(number ->
+                        reader.scan(runs, KeyRange.of(collection(number))).toList())
                 .flatMap(List::stream)
                 .toList();
 

@@ -1,7 +1,5 @@
 package cutline.restore.files;
 
-import cutline.run.KeyRange;
-import cutline.run.Key;
 import com.google.common.base.Suppliers;
 import cutline.filebuild.CollectionRequest;
 import cutline.fold.CatalogEntry;
@@ -17,6 +15,8 @@ import cutline.past.DocumentSample;
 import cutline.past.DocumentSample.Found;
 import cutline.past.DocumentSample.Spot;
 import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

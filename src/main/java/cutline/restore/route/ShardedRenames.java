@@ -74,9 +74,8 @@ record ShardedRenames(Hosts hosts) {
             return;
         }
         Set<String> databases = databasesOf(renames);
-        clearZones(renames);
-        endMigrations(renames);
-        barMoves(renames);
+        List<Consumer<List<Rename>>> first = List.of(this::clearZones, this::endMigrations, this::barMoves);
+        Parallel.forEach(first.size(), first, step -> step.accept(renames));
         new RoutingEntries(hosts).decide(renames);
         Set<Name> own = renames.stream().map(Rename::from).collect(Collectors.toSet());
         finish(own::contains, refused -> {

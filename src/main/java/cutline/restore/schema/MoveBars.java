@@ -46,14 +46,14 @@ public record MoveBars(Hosts hosts, Set<Name> names) {
         List<Map<Name, UUID>> placed = place();
         return placed.stream().allMatch(bars -> bars.keySet().equals(names))
                 && noMoveRuns.getAsBoolean()
-                && placed.equals(
-                        Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), shard -> among(heldBy(shard))));
+                && placed.equals(Parallel.map(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), shard -> among(heldBy(shard))));
     }
 
     /** A late bar would keep moves out until the next restore. So each begins under a harmless name, which tidying drops. */
     private Map<Name, UUID> placeOn(Endpoint shard) {
         Map<Name, UUID> held = among(heldBy(shard));
-        List<Name> missing = names.stream().filter(bar -> !held.containsKey(bar)).toList();
+        List<Name> missing =
+                names.stream().filter(bar -> !held.containsKey(bar)).toList();
         if (missing.isEmpty()) {
             return held;
         }

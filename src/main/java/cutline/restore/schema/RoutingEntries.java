@@ -48,7 +48,8 @@ public record RoutingEntries(Hosts hosts) {
     private static final String REPLACED_BY = "cutlineReplacedBy";
     private static final String ALLOW_MIGRATIONS = "allowMigrations";
     private static final BsonDocument PRESENT = Fields.of("$exists", true);
-    private static final int IN_A_TRANSACTION = 250;
+    private static final int IN_A_TRANSACTION = 125;
+    private static final int TRANSACTIONS_AT_ONCE = 4;
 
     /** @param outgoing what has the name {@code to}; null if nothing has */
     public record Rename(
@@ -59,7 +60,7 @@ public record RoutingEntries(Hosts hosts) {
 
     /** No migration begins or commits from now on in a collection that one of {@code renames} has yet to replace. */
     public void freezeOutgoing(List<Rename> renames) {
-        for (List<Rename> some : Lists.partition(renames, IN_A_TRANSACTION)) {
+        inBatches(renames, some -> {
             inTransaction(session -> {
                 Map<Name, BsonDocument> entries = readBothSides(session, some);
                 Map<BsonDocument, BsonDocument> changes = new HashMap<>();
@@ -74,7 +75,7 @@ public record RoutingEntries(Hosts hosts) {
                 changeWithVersion(session, changes);
                 hosts.fence().check();
             });
-        }
+        });
     }
 
     /** Takes {@link #freezeOutgoing} back, for the renames that will not happen as their staging names pass {@code staging}. */
@@ -88,13 +89,13 @@ public record RoutingEntries(Hosts hosts) {
 
     /** It passes over any whose collections are not the ones named, so a late call changes nothing. */
     public void decide(List<Rename> renames) {
-        for (List<Rename> some : Lists.partition(renames, IN_A_TRANSACTION)) {
+        inBatches(renames, some -> {
             BsonDocument staged = Fields.of(
                     "_id", among(Lists.transform(some, Rename::from)),
                     "uuid", among(Lists.transform(some, Rename::incoming)));
             updateAll(staged, Fields.of("$set", Fields.of(UNDECIDED, true)));
             inTransaction(session -> decide(session, some));
-        }
+        });
     }
 
     /**
@@ -251,7 +252,7 @@ public record RoutingEntries(Hosts hosts) {
     /** For those of {@code entries} that still have the same {@code mark}. */
     private void allowMigrations(List<BsonDocument> entries, String mark) {
         BsonDocument allowing = Fields.of("$unset", Fields.of(mark, 1, ALLOW_MIGRATIONS, 1));
-        for (List<BsonDocument> some : Lists.partition(entries, IN_A_TRANSACTION)) {
+        inBatches(entries, some -> {
             Set<BsonValue> marks =
                     new HashSet<>(Lists.transform(some, entry -> Objects.requireNonNull(entry.get(mark))));
             BsonDocument named = Fields.of("_id", among(Lists.transform(some, entry -> Fields.text(entry, "_id"))));
@@ -260,7 +261,7 @@ public record RoutingEntries(Hosts hosts) {
                     read(session, named, some.size()).values().stream()
                             .filter(entry -> marks.contains(entry.get(mark)))
                             .collect(Collectors.toMap(entry -> entry, _ -> allowing))));
-        }
+        });
     }
 
     /** The server insists that {@code allowMigrations} changes only with the collection's version, so its newest range gets a newer one. {@code changes} are by entry. */
@@ -315,6 +316,11 @@ public record RoutingEntries(Hosts hosts) {
         BsonDocument update = Fields.of(
                 "update", COLLECTIONS, "updates", List.of(Fields.of("q", filter, "u", change, "multi", true)));
         inTransaction(session -> hosts.leadingPrimary().writeIn(session, Server.CONFIG, update));
+    }
+
+    /** The server takes one transaction's writes one by one, on one core. */
+    private static <T> void inBatches(List<T> all, Consumer<List<T>> work) {
+        Parallel.forEach(TRANSACTIONS_AT_ONCE, Lists.partition(all, IN_A_TRANSACTION), work);
     }
 
     private void inTransaction(Consumer<ClientSession> work) {

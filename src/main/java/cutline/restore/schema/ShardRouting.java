@@ -2,15 +2,19 @@ package cutline.restore.schema;
 
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
+import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
 import cutline.mongo.ShardVersion;
 import cutline.past.Name;
+import cutline.restore.fence.Hosts;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonObjectId;
 import org.bson.BsonString;
@@ -80,10 +84,23 @@ public record ShardRouting(Endpoint primary) {
         }
     }
 
-    /** Creates the table in which the shard will keep the ranges of {@code name}, so that {@link #teach} need not. */
-    public void makeRoomFor(Name name) {
+    /**
+     * Creates the tables in which the shard will keep the ranges of {@code names}, so that {@link #teach} need not. It has none
+     * for a name that no router has asked it about, even if it has that collection.
+     */
+    public void makeRoomFor(Set<Name> names) {
+        Set<String> present = primary.all(Server.CONFIG, Fields.of("listCollections", 1, "nameOnly", true)).stream()
+                .map(table -> Fields.text(table, "name"))
+                .collect(Collectors.toSet());
         BsonDocument index = Fields.of("key", Fields.of("lastmod", 1), "name", "lastmod_1");
-        primary.configure(Server.CONFIG, Fields.of("createIndexes", RANGES + name, "indexes", List.of(index)));
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE,
+                names.stream()
+                        .map(name -> RANGES + name)
+                        .filter(table -> !present.contains(table))
+                        .toList(),
+                table ->
+                        primary.configure(Server.CONFIG, Fields.of("createIndexes", table, "indexes", List.of(index))));
     }
 
     /** Has the shard read the ranges up to {@code newest}, and store them in the background. It only saves time later. */

@@ -1,6 +1,5 @@
 package cutline.restore.staging;
 
-import java.util.function.BooleanSupplier;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.Sealing;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +139,7 @@ final class FillTracker {
                         verified,
                         verifiedBytes,
                         order.first(),
-inStoreOrder ? true : null,
+                        inStoreOrder ? true : null,
                         swept,
                         null)
                 .withKeysSealed(sealing));

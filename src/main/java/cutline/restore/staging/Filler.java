@@ -1,13 +1,11 @@
 package cutline.restore.staging;
 
-import cutline.control.LiveAgents;
-import cutline.control.AgentInfo;
-import cutline.run.Key;
-import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.control.AgentInfo;
+import cutline.control.LiveAgents;
 import cutline.mongo.Endpoint;
 import cutline.restore.plan.Planned;
 import cutline.restore.protocol.TaskRun;
@@ -17,10 +15,12 @@ import cutline.restore.staging.CollectionFill.Shared;
 import cutline.restore.staging.FillLimits.Size;
 import cutline.restore.staging.FillProgress.Open;
 import cutline.restore.staging.FillProgress.Swept;
+import cutline.run.Key;
 import cutline.work.Work;
 import cutline.work.WorkKind;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,7 +57,8 @@ final class Filler {
         // Small collections share blocks with their neighbours in the store, which a reader keeps only for a while.
         this.collections = tracker.isInStoreOrder()
                 ? collections.stream()
-                        .sorted(Comparator.comparing(each -> Key.first(each.source().uuid())))
+                        .sorted(Comparator.comparing(
+                                each -> Key.first(each.source().uuid())))
                         .toList()
                 : collections;
     }

@@ -1,9 +1,8 @@
 package cutline.restore.staging;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import cutline.archive.Group;
 import cutline.base.Parallel;
 import cutline.control.AgentInfo;
@@ -14,6 +13,7 @@ import cutline.restore.plan.Planned;
 import cutline.restore.preflight.Privileges;
 import cutline.restore.protocol.Swap;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.MoveBars;
 import cutline.restore.schema.RoutingEntries;
 import cutline.restore.schema.ShardCatalogs;
@@ -21,7 +21,6 @@ import cutline.restore.schema.ShardRouting;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -32,29 +31,28 @@ public record RenameChoice(RestoreContext job) {
     /** With more, the server's own rename blocks for less: it writes and deletes ranges after it has let clients in again. */
     private static final int MOST_RANGES = 10_000;
 
-    /** Before writes are blocked, creates the tables that the switch needs: the bars, and where a new name's home will keep its ranges. */
+    /** Before writes are blocked, creates the tables that the switch needs: the bars, and those in which shards keep ranges. */
     void prepare() {
-        Set<Name> fresh = candidates();
-        if (fresh.isEmpty()) {
+        Set<Name> names = candidates();
+        if (names.isEmpty()) {
             return;
         }
+        Hosts hosts = job.hosts();
+        Set<String> databases = names.stream().map(Name::db).collect(Collectors.toSet());
         new MoveBars(
-                        job.hosts(),
-                        fresh.stream()
-                                .map(name -> MoveBars.of(name.db(), job.operation()))
+                        hosts,
+                        databases.stream()
+                                .map(db -> MoveBars.of(db, job.operation()))
                                 .collect(Collectors.toSet()))
                 .place();
-        fresh.removeAll(new RoutingEntries(job.hosts()).all().keySet());
-        Map<String, String> homes = ShardCatalogs.homes(job.hosts());
-        Multimap<String, Name> byHome = ArrayListMultimap.create();
-        fresh.forEach(name -> Optional.ofNullable(homes.get(name.db())).ifPresent(home -> byHome.put(home, name)));
-        Parallel.forEach(
-                Hosts.GROUPS_AT_ONCE,
-                byHome.keySet(),
-                home -> Parallel.forEach(
-                        Hosts.SIDE_BY_SIDE,
-                        byHome.get(home),
-                        new ShardRouting(job.hosts().shard(home))::makeRoomFor));
+        Map<String, String> homes = ShardCatalogs.homes(hosts);
+        Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataShards(), shard -> {
+            Set<Name> held = LiveCatalog.read(hosts.shard(shard), databases::contains)
+                    .collections()
+                    .keySet();
+            new ShardRouting(hosts.shard(shard))
+                    .makeRoomFor(Sets.filter(names, name -> held.contains(name) || shard.equals(homes.get(name.db()))));
+        });
     }
 
     List<Swap> applyTo(List<Swap> swaps) {

@@ -1,12 +1,12 @@
 package cutline.tools.shapes;
 
-import com.mongodb.client.model.InsertManyOptions;
-import cutline.lab.sandbox.Await;
-import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.InsertManyOptions;
 import com.mongodb.client.model.Sorts;
+import cutline.lab.sandbox.Await;
 import java.util.List;
 import java.util.Objects;
 import org.bson.BsonTimestamp;
@@ -60,10 +60,12 @@ final class ManyTables {
         }
         shop.database("config")
                 .getCollection("tags")
-                .insertMany(OrderParts.list(count, number -> new Document("ns", orders)
-                        .append("min", new Document("account", number))
-                        .append("max", new Document("account", number + 1))
-                        .append("tag", "zone" + number % 2)));
+                .insertMany(OrderParts.list(
+                        count,
+                        number -> new Document("ns", orders)
+                                .append("min", new Document("account", number))
+                                .append("max", new Document("account", number + 1))
+                                .append("tag", "zone" + number % 2)));
         admin.runCommand(new Document("shardCollection", orders).append("key", new Document("account", 1)));
         shop.insert(
                 count * IN_A_ZONE, number -> new OrderParts(number).order(880).append("account", number / IN_A_ZONE));

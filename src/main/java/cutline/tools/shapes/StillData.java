@@ -1,8 +1,8 @@
 package cutline.tools.shapes;
 
-import java.util.List;
 import com.mongodb.client.gridfs.GridFSBuckets;
 import java.io.ByteArrayInputStream;
+import java.util.List;
 import org.bson.BsonBinarySubType;
 import org.bson.Document;
 import org.bson.types.Binary;
@@ -30,9 +30,11 @@ final class StillData {
 
     /** Of 33 bytes, as in a table of links. */
     static void slivers(Shop shop, int count) {
-        shop.insert(count, number -> new Document("_id", number)
-                        .append("from", new OrderParts(number).below(count))
-                        .append("to", number / 7))
+        shop.insert(
+                        count,
+                        number -> new Document("_id", number)
+                                .append("from", new OrderParts(number).below(count))
+                                .append("to", number / 7))
                 .index(Shop.DATABASE, Shop.ORDERS, "{from: 1, to: 1}");
     }
 

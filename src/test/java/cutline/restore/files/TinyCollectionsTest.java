@@ -25,9 +25,6 @@ class TinyCollectionsTest {
 
         List<Integer> written = TinyCollections.worthWriting(crowd, n -> n % 500 == 0 ? TINY_BYTES : TINY_BYTES - 1);
 
-        assertThat(written)
-                .isEqualTo(crowd.stream()
-                        .filter(n -> n % 500 == 0)
-                        .toList());
+        assertThat(written).isEqualTo(crowd.stream().filter(n -> n % 500 == 0).toList());
     }
 }

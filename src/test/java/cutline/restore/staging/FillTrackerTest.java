@@ -2,8 +2,6 @@ package cutline.restore.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.google.common.collect.Lists;
 import cutline.archive.Group;
 import cutline.base.Records;
@@ -22,6 +20,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FillTrackerTest {
     private static final String ID = "alice@example.com";
@@ -51,7 +51,9 @@ class FillTrackerTest {
         assertThat(new String(Records.toBytes(saved), StandardCharsets.ISO_8859_1))
                 .doesNotContain(ID);
         assertThat(saved.open()).containsExactly(Open.start(collection));
-        assertThat(new FillTracker(taskRun, clock, sealing, 1, () -> true).take(1).getFirst())
+        assertThat(new FillTracker(taskRun, clock, sealing, 1, () -> true)
+                        .take(1)
+                        .getFirst())
                 .usingRecursiveComparison()
                 .isEqualTo(reached);
     }
