@@ -587,6 +587,7 @@ These bring a fault of their own, and the random faults rest while it lasts:
 | `break_undo` | As `undo`. When a client sees the first repaired order, a fault meets every group at once |
 | `files_swap` | A member misses a restore by files, frozen, with its build held, or without its agent or its machine; or gets its earlier disk back afterwards; or its agent is killed or frozen between two of the swap's renames; or its build pauses under `--wait-for all`; or its stopped TTL monitor makes its shard load alone |
 | `files_shared` | The builds' store is slow, and one member's build is killed or frozen, or its published address leads nowhere. Its two peers must have taken something from another member |
+| `many_collections` | 32 sharded collections are restored, and so renamed together. Amid those renames a fault meets every group, and a client tries `movePrimary` |
 
 ### What the checker holds a run against
 

@@ -81,6 +81,14 @@ Creating the 500 staging collections still takes about 30 s, beside the builds. 
 
 Unsharded collections were already renamed on their shard, but each first asked the config group four questions. From 32 on, those are asked once, and so is each shard's majority.
 
+## Tables that a shard lacks
+
+The figures above for existing collections were of ones that routers had just used. After a restore, a shard that is not the home has no table of ranges for a name until a router asks it.
+A second restore then created 500 such tables under the block. That shard took over 50 s to be taught, where the home took 21, at a load average of 200.
+Now each shard that will be taught gets its missing tables before the block. In the same change, the config group's transactions came to run four at a time, and the first three steps side by side. Those two were not timed by themselves.
+
+Teaching is still over half of the block. The home's log showed six refreshes under way at any moment, however many were asked for, and each reads the config group and writes the shard's own tables.
+
 ## What it costs
 
 - A change stream sees a rename from each shard, where the coordinator hides all but one.
