@@ -134,7 +134,13 @@ public final class ExternalSort implements AutoCloseable {
             SpillWriter run = SpillWriter.holdingSome(entryBytes, unique);
             SortedEntries entries = new MergeRanges(from, group, 1).open(0, memoryBytes);
             for (long count = 0; entries.next(); count++) {
-                run.add(entries.bytes(), entries.entry(), entries.end() - entries.entry());
+                run.add(
+                        entries.bytes(),
+                        entries.keyAt(),
+                        entries.fieldsLength(),
+                        entries.keyLength(),
+                        entries.end() - entries.keyAt(),
+                        entries.shared());
                 run.writeIfFull(to, start);
                 if (count % ENTRIES_A_STEP == 0) {
                     step.run();

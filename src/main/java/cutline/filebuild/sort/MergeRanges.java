@@ -60,7 +60,7 @@ final class MergeRanges {
 
     /** Marks are chosen by the golden ratio, since a fixed step could meet every run at the same rank. */
     private List<byte[]> sample(int size) {
-        long chunks = runs.stream().mapToLong(SpilledRun::entryBytes).sum() / SpillWriter.CHUNK_BYTES + 1;
+        long chunks = runs.stream().mapToLong(run -> run.end() - run.start()).sum() / SpillWriter.CHUNK_BYTES + 1;
         double share = (double) size / chunks;
         double goldenRatio = (1 + Math.sqrt(5)) / 2;
         List<byte[]> sample = new ArrayList<>();

@@ -3,10 +3,9 @@ package cutline.filebuild.sort;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
- * How an entry lies in a buffer or spill file: its lengths, its key and its value. The lengths are those of the key, of
+ * How an entry lies in a {@link SortBuffer}: its lengths, its key and its value. The lengths are those of the key, of
  * the record id that ends the key, and of the value. They usually share one word; otherwise that word is negative and
  * three more follow.
  */
@@ -68,21 +67,25 @@ final class PackedEntry {
                 : LONG_HEADER_BYTES + intAt(bytes, entry + Integer.BYTES) + intAt(bytes, entry + 3 * Integer.BYTES);
     }
 
-    static int compare(byte[] bytes, int entry, byte[] otherBytes, int other) {
+    static int compare(byte[] bytes, int entry, int other) {
         int key = keyAt(bytes, entry);
-        int otherKey = keyAt(otherBytes, other);
-        return Arrays.compareUnsigned(
-                bytes,
-                key,
-                key + keyLength(bytes, entry),
-                otherBytes,
-                otherKey,
-                otherKey + keyLength(otherBytes, other));
+        int otherKey = keyAt(bytes, other);
+        int length = keyLength(bytes, entry);
+        int otherLength = keyLength(bytes, other);
+        int shared = shared(bytes, key, bytes, otherKey, 0, Math.min(length, otherLength));
+        return shared == length || shared == otherLength
+                ? length - otherLength
+                : Byte.compareUnsigned(bytes[key + shared], bytes[otherKey + shared]);
     }
 
-    static boolean isBefore(byte[] bytes, int entry, byte[] bound) {
-        int key = keyAt(bytes, entry);
-        return Arrays.compareUnsigned(bytes, key, key + keyLength(bytes, entry), bound, 0, bound.length) < 0;
+    /** How many of their first {@code most} bytes two keys share, which is at least {@code known}. */
+    static int shared(byte[] bytes, int key, byte[] otherBytes, int otherKey, int known, int most) {
+        int at = known;
+        long differing = 0;
+        while (at < most && (differing = word(bytes, key + at) ^ word(otherBytes, otherKey + at)) == 0) {
+            at += Long.BYTES;
+        }
+        return Math.min(at + Long.numberOfLeadingZeros(differing) / Byte.SIZE, most);
     }
 
     /** The first eight of {@code length} bytes, padded with zeros, as a signed number that sorts as they do. */
@@ -90,18 +93,26 @@ final class PackedEntry {
         if (length <= 0) {
             return Long.MIN_VALUE;
         }
-        long word = (long) WORD.get(bytes, at);
-        return (word & (-1L << (Long.SIZE - Byte.SIZE * Math.min(length, Long.BYTES)))) ^ Long.MIN_VALUE;
+        return (word(bytes, at) & (-1L << (Long.SIZE - Byte.SIZE * Math.min(length, Long.BYTES)))) ^ Long.MIN_VALUE;
     }
 
     /** Summed over what goes into a sort and over what comes out, it shows an entry that was lost, repeated or changed. */
-    static long hash(byte[] bytes, int entry, int size) {
-        long hash = size;
-        for (int done = 0; done < size; done += Long.BYTES) {
-            hash = (hash ^ head(bytes, entry + done, size - done)) * ODD_MULTIPLIER;
+    static long hash(byte[] bytes, int key, int fieldsLength, int keyLength, int length) {
+        long hash = ((long) fieldsLength << Integer.SIZE | keyLength) * ODD_MULTIPLIER + length;
+        for (int done = 0; done < length; done += Long.BYTES) {
+            hash = (hash ^ head(bytes, key + done, length - done)) * ODD_MULTIPLIER;
             hash ^= hash >>> Integer.SIZE;
         }
         return hash * ODD_MULTIPLIER;
+    }
+
+    /** Big-endian. */
+    static long word(byte[] bytes, int at) {
+        return (long) WORD.get(bytes, at);
+    }
+
+    static void putWord(byte[] bytes, int at, long word) {
+        WORD.set(bytes, at, word);
     }
 
     static int intAt(byte[] bytes, int at) {

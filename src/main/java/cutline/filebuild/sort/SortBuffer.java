@@ -53,7 +53,7 @@ public final class SortBuffer {
         order[count++] = entry;
         used = PackedEntry.write(entries, entry, bytes, offset, fieldsLength, keyLength, length);
         // At once, as it may wait here for many seconds, and no digest would show that it had changed.
-        sum += PackedEntry.hash(entries, entry, used - entry);
+        sum += PackedEntry.hash(entries, used - length, fieldsLength, keyLength, length);
     }
 
     public void spill() {
@@ -142,7 +142,15 @@ public final class SortBuffer {
             sizes[i - from] = PackedEntry.size(entries, placeOf(i));
         }
         for (int i = from; i < to; i++) {
-            run.add(entries, placeOf(i), sizes[i - from]);
+            int entry = placeOf(i);
+            int key = PackedEntry.keyAt(entries, entry);
+            run.add(
+                    entries,
+                    key,
+                    PackedEntry.fieldsLength(entries, entry),
+                    PackedEntry.keyLength(entries, entry),
+                    entry + sizes[i - from] - key,
+                    i == 0 ? 0 : sharedBytes(i - 1, i + 1, 0));
         }
     }
 
@@ -215,9 +223,7 @@ public final class SortBuffer {
         for (int i = from + 1; i < to && shared > 0; i++) {
             int key = PackedEntry.keyAt(entries, placeOf(i)) + depth;
             shared = Math.clamp(PackedEntry.keyLength(entries, placeOf(i)) - depth, 0, shared);
-            int differs =
-                    shared == 0 ? -1 : Arrays.mismatch(entries, first, first + shared, entries, key, key + shared);
-            shared = differs < 0 ? shared : differs;
+            shared = PackedEntry.shared(entries, first, entries, key, 0, shared);
         }
         return Math.max(shared, 0);
     }
@@ -235,7 +241,7 @@ public final class SortBuffer {
             long moving = order[i];
             int at = i;
             for (;
-                    at > from && PackedEntry.compare(entries, (int) moving & PLACE, entries, placeOf(at - 1)) < 0;
+                    at > from && PackedEntry.compare(entries, (int) moving & PLACE, placeOf(at - 1)) < 0;
                     at--) {
                 order[at] = order[at - 1];
             }

@@ -5,23 +5,33 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of one key range, in order, merged from its runs by a loser tree. Each run shows sixteen bytes of its key
- * as two numbers, so only a tie looks at the keys themselves. An entry is good until the next call of {@link #next}.
+ * The entries of one key range, in order, merged from its runs by a loser tree. An entry is good until the next call of
+ * {@link #next}.
+ *
+ * <p>The tree holds offset-value codes. A key is read as symbols of four bytes, and its code says at which symbol it first
+ * differs from the key that beat it, and what that symbol is. So only a tie looks at the keys, however much they share.
  */
 public final class SortedEntries {
-    private final @Nullable SpillReader[] runs;
+    private static final int SYMBOL_BYTES = Integer.BYTES;
+    /** A symbol's length follows its bytes, so that a key sorts before one that goes on with zeros. */
+    private static final int LENGTH_BITS = 3;
+
+    private static final int SYMBOL_BITS = Integer.SIZE + LENGTH_BITS;
+    private static final long EXHAUSTED = Long.MAX_VALUE;
+
+    private final SpillReader[] runs;
     private final byte[] from;
     private final byte @Nullable [] to;
-    private final long[] high;
-    private final long[] low;
     private final int[] losers;
-    /** Every key in the range starts with this many bytes of {@code from}. */
-    private final int shared;
+    private final long[] codes;
 
-    private final long toHigh;
-    private int winner = -1;
-    private byte[] bytes = new byte[0];
-    private int entry;
+    private boolean hasBegun;
+    private int winner;
+    private long winnerCode;
+    private SpillReader run;
+    /** A key that shares more than this with the one before it is in the range too. */
+    private int sharedWithEnd = Integer.MAX_VALUE;
+
     private long sum;
 
     /** {@code runs} may also hold entries outside the range. There is at least one run. */
@@ -29,124 +39,156 @@ public final class SortedEntries {
         this.runs = runs.toArray(SpillReader[]::new);
         this.from = from;
         this.to = to;
-        this.high = new long[runs.size()];
-        this.low = new long[runs.size()];
         this.losers = new int[runs.size()];
-        this.shared = to == null ? 0 : Arrays.mismatch(from, to);
-        this.toHigh = to == null
-                ? Long.MAX_VALUE
-                : PackedEntry.head(Arrays.copyOf(to, to.length + PackedEntry.SLACK), 0, to.length);
+        this.codes = new long[runs.size()];
+        this.run = runs.getFirst();
     }
 
     public boolean next() {
-        if (winner < 0) {
-            start();
-        } else {
-            advance(winner);
-            replay();
+        if (!hasBegun) {
+            hasBegun = true;
+            play(1);
+        } else if (winnerCode != EXHAUSTED) {
+            replay(run.next() ? codeOf(run, run.shared()) : EXHAUSTED);
         }
-        SpillReader run = runs[winner];
-        if (run == null) {
+        run = runs[winner];
+        if (winnerCode == EXHAUSTED || (to != null && shared() <= sharedWithEnd && !isBeforeEnd(to))) {
+            winnerCode = EXHAUSTED;
             return false;
         }
-        bytes = run.bytes();
-        entry = run.entry();
-        sum += PackedEntry.hash(bytes, entry, PackedEntry.size(bytes, entry));
+        sum += PackedEntry.hash(bytes(), keyAt(), fieldsLength(), keyLength(), end() - keyAt());
         return true;
     }
 
     public byte[] bytes() {
-        return bytes;
+        return run.bytes();
     }
 
     public int keyAt() {
-        return PackedEntry.keyAt(bytes, entry);
+        return run.keyAt();
     }
 
     /** Of the key without its record id. */
     public int fieldsLength() {
-        return PackedEntry.fieldsLength(bytes, entry);
+        return run.fieldsLength();
     }
 
     public int keyLength() {
-        return PackedEntry.keyLength(bytes, entry);
+        return run.keyLength();
     }
 
     /** Where the value, which follows the key, ends. */
     public int end() {
-        return entry + PackedEntry.size(bytes, entry);
+        return run.end();
     }
 
-    int entry() {
-        return entry;
+    /** The bytes that its key shares with the one before, in whole symbols. */
+    int shared() {
+        return offsetOf(winnerCode);
     }
 
     long sum() {
         return sum;
     }
 
-    private void start() {
-        for (int i = 0; i < runs.length; i++) {
-            SpillReader run;
-            do {
-                advance(i);
-                run = runs[i];
-            } while (run != null && PackedEntry.isBefore(run.bytes(), run.entry(), from));
-        }
-        winner = play(1);
+    private boolean isBeforeEnd(byte[] end) {
+        sharedWithEnd = Arrays.mismatch(bytes(), keyAt(), keyAt() + keyLength(), end, 0, end.length);
+        return isBefore(run, end);
     }
 
-    private void advance(int number) {
-        SpillReader run = runs[number];
-        if (run != null && run.next()) {
-            byte[] in = run.bytes();
-            int key = PackedEntry.keyAt(in, run.entry());
-            int length = PackedEntry.keyLength(in, run.entry());
-            if (to == null || PackedEntry.head(in, key, length) < toHigh || PackedEntry.isBefore(in, run.entry(), to)) {
-                high[number] = PackedEntry.head(in, key + shared, length - shared);
-                low[number] = PackedEntry.head(in, key + shared + Long.BYTES, length - shared - Long.BYTES);
-                return;
+    /** Finds the first winner below {@code node}. */
+    private void play(int node) {
+        if (node >= runs.length) {
+            winner = node - runs.length;
+            winnerCode = skipToRange(runs[winner]) ? codeOf(runs[winner], 0) : EXHAUSTED;
+            return;
+        }
+        play(2 * node);
+        losers[node] = winner;
+        codes[node] = winnerCode;
+        play(2 * node + 1);
+        if (codes[node] == winnerCode) {
+            winner = breakTie(node, winner, winnerCode);
+        } else if (codes[node] < winnerCode) {
+            int left = losers[node];
+            long leftCode = codes[node];
+            losers[node] = winner;
+            codes[node] = winnerCode;
+            winner = left;
+            winnerCode = leftCode;
+        }
+    }
+
+    private boolean skipToRange(SpillReader reader) {
+        while (reader.next()) {
+            if (!isBefore(reader, from)) {
+                return true;
             }
         }
-        runs[number] = null;
-        high[number] = Long.MAX_VALUE;
-        low[number] = Long.MAX_VALUE;
+        return false;
     }
 
-    private int play(int node) {
-        if (node >= runs.length) {
-            return node - runs.length;
-        }
-        int left = play(2 * node);
-        int right = play(2 * node + 1);
-        boolean leftWins = isBefore(left, right);
-        losers[node] = leftWins ? right : left;
-        return leftWins ? left : right;
-    }
-
-    private void replay() {
+    /** Every code on the winner's way up is relative to the entry that has just left, as is that of its successor. */
+    private void replay(long successorCode) {
         int best = winner;
+        long code = successorCode;
         for (int node = (best + runs.length) >>> 1; node > 0; node >>>= 1) {
-            int other = losers[node];
-            // Without a branch, since the outcome cannot be predicted.
-            int swap = (best ^ other) & (isBefore(other, best) ? -1 : 0);
-            losers[node] = other ^ swap;
-            best ^= swap;
+            long other = codes[node];
+            if (other == code) {
+                best = breakTie(node, best, code);
+            } else {
+                // Without a branch, since the outcome cannot be predicted.
+                long isSwapped = (other - code) >> (Long.SIZE - 1);
+                long codeSwap = (code ^ other) & isSwapped;
+                int runSwap = (best ^ losers[node]) & (int) isSwapped;
+                codes[node] = other ^ codeSwap;
+                losers[node] ^= runSwap;
+                code ^= codeSwap;
+                best ^= runSwap;
+            }
         }
         winner = best;
+        winnerCode = code;
     }
 
-    private boolean isBefore(int one, int other) {
-        if (high[one] != high[other]) {
-            return high[one] < high[other];
+    /** Leaves the loser at {@code node} with a new code, and returns the winner. */
+    private int breakTie(int node, int comer, long code) {
+        if (code == EXHAUSTED) {
+            return comer;
         }
-        return low[one] != low[other] ? low[one] < low[other] : isBeforeOnTie(runs[one], runs[other]);
+        int holder = losers[node];
+        SpillReader one = runs[comer];
+        SpillReader other = runs[holder];
+        int shared = PackedEntry.shared(
+                one.bytes(),
+                one.keyAt(),
+                other.bytes(),
+                other.keyAt(),
+                offsetOf(code),
+                Math.min(one.keyLength(), other.keyLength()));
+        long comerCode = codeOf(one, shared);
+        long holderCode = codeOf(other, shared);
+        int swap = (comer ^ holder) & (int) ((holderCode - comerCode) >> (Long.SIZE - 1));
+        losers[node] = holder ^ swap;
+        codes[node] = Math.max(comerCode, holderCode);
+        return comer ^ swap;
     }
 
-    private static boolean isBeforeOnTie(@Nullable SpillReader one, @Nullable SpillReader other) {
-        if (one == null || other == null) {
-            return other == null;
-        }
-        return PackedEntry.compare(one.bytes(), one.entry(), other.bytes(), other.entry()) < 0;
+    /** Codes are never negative, so their differences cannot overflow. */
+    private static long codeOf(SpillReader reader, int shared) {
+        int symbol = shared / SYMBOL_BYTES;
+        int length = Math.min(reader.keyLength() - symbol * SYMBOL_BYTES, SYMBOL_BYTES);
+        long bytes = PackedEntry.word(reader.bytes(), reader.keyAt() + symbol * SYMBOL_BYTES) >>> Integer.SIZE;
+        long kept = bytes & (-1L << (Integer.SIZE - Byte.SIZE * length));
+        return EXHAUSTED - 1 - ((symbol + 1L) << SYMBOL_BITS) + (kept << LENGTH_BITS | length);
+    }
+
+    private static int offsetOf(long code) {
+        return (int) ((EXHAUSTED - 2 - code) >>> SYMBOL_BITS) * SYMBOL_BYTES;
+    }
+
+    private static boolean isBefore(SpillReader reader, byte[] bound) {
+        int key = reader.keyAt();
+        return Arrays.compareUnsigned(reader.bytes(), key, key + reader.keyLength(), bound, 0, bound.length) < 0;
     }
 }

@@ -5,7 +5,7 @@ package cutline.filebuild.sort;
  * have their checksums.
  *
  * @param chunks of which the first {@code length} bytes count
- * @param entryBytes without the chunks' headers
+ * @param entryBytes as they lay in their buffer, with whole keys
  * @param sum of the entries as they entered their buffer
  */
 public record SortedRun(

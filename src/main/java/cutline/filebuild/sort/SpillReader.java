@@ -2,30 +2,46 @@ package cutline.filebuild.sort;
 
 /** Steps through the entries in some whole chunks of one run, and checks each chunk's checksum. */
 final class SpillReader {
+    /** A prefix up to this long is moved as whole words, with the dead bytes before it. So that many lie before the first chunk. */
+    private static final int SHORT_PREFIX = 3 * Long.BYTES;
+
+    private static final int ANY_HAS_MORE = 0x8080_8080;
+
     private final SpillFile file;
     private final long end;
     private final byte[] bytes;
     private long position;
-    private int filled;
-    private int chunkEnd;
-    private int entry;
-    private int entryEnd;
+    private int filled = SHORT_PREFIX;
+    private int chunkEnd = SHORT_PREFIX;
+    private int entryEnd = SHORT_PREFIX;
+    private int keyAt;
+    private int shared;
+    private int keyLength;
+    private int idLength;
+    private int valueLength;
 
     /** {@code bufferBytes} is enough for any of the chunks. */
     SpillReader(SpillFile file, long start, long end, int bufferBytes) {
         this.file = file;
         this.position = start;
         this.end = end;
-        this.bytes = new byte[(int) Math.min(bufferBytes, end - start) + PackedEntry.SLACK];
+        this.bytes = new byte[SHORT_PREFIX + (int) Math.min(bufferBytes, end - start) + PackedEntry.SLACK];
     }
 
-    /** Moves to the next entry, if there is one. */
+    /** Moves to the next entry, if there is one. It makes that whole where it lies, over the one before. */
     boolean next() {
-        if (entryEnd == chunkEnd && !nextChunk()) {
+        boolean beginsChunk = entryEnd == chunkEnd;
+        if (beginsChunk && !nextChunk()) {
             return false;
         }
-        entry = entryEnd;
-        entryEnd += PackedEntry.size(bytes, entry);
+        readLengths();
+        if (beginsChunk) {
+            keyAt = entryEnd;
+        } else {
+            movePrefix();
+            keyAt = entryEnd - shared;
+        }
+        entryEnd = keyAt + keyLength + valueLength;
         return true;
     }
 
@@ -33,8 +49,66 @@ final class SpillReader {
         return bytes;
     }
 
-    int entry() {
-        return entry;
+    int keyAt() {
+        return keyAt;
+    }
+
+    /** As {@link SpillWriter#add} was told. */
+    int shared() {
+        return shared;
+    }
+
+    int fieldsLength() {
+        return keyLength - idLength;
+    }
+
+    int keyLength() {
+        return keyLength;
+    }
+
+    int end() {
+        return entryEnd;
+    }
+
+    private void readLengths() {
+        int all = PackedEntry.intAt(bytes, entryEnd);
+        if ((all & ANY_HAS_MORE) == 0) {
+            shared = (byte) all;
+            keyLength = shared + (byte) (all >> Byte.SIZE);
+            idLength = (byte) (all >> 2 * Byte.SIZE);
+            valueLength = all >> 3 * Byte.SIZE;
+            entryEnd += Integer.BYTES;
+        } else {
+            shared = readVarint();
+            keyLength = shared + readVarint();
+            idLength = readVarint();
+            valueLength = readVarint();
+        }
+    }
+
+    private int readVarint() {
+        int value = 0;
+        for (int shift = 0; ; shift += SpillWriter.VARINT_BITS) {
+            byte next = bytes[entryEnd++];
+            value |= (next & (SpillWriter.MORE - 1)) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+
+    private void movePrefix() {
+        if (shared > SHORT_PREFIX) {
+            System.arraycopy(bytes, keyAt, bytes, entryEnd - shared, shared);
+            return;
+        }
+        int from = keyAt + shared - SHORT_PREFIX;
+        long first = PackedEntry.word(bytes, from);
+        long second = PackedEntry.word(bytes, from + Long.BYTES);
+        long third = PackedEntry.word(bytes, from + 2 * Long.BYTES);
+        PackedEntry.putWord(bytes, entryEnd - 3 * Long.BYTES, first);
+        PackedEntry.putWord(bytes, entryEnd - 2 * Long.BYTES, second);
+        PackedEntry.putWord(bytes, entryEnd - Long.BYTES, third);
     }
 
     private boolean nextChunk() {
@@ -65,11 +139,12 @@ final class SpillReader {
 
     private void refill() {
         int kept = filled - chunkEnd;
-        System.arraycopy(bytes, chunkEnd, bytes, 0, kept);
-        int length = (int) Math.min(bytes.length - PackedEntry.SLACK - kept, end - position);
-        file.read(bytes, kept, length, position);
+        System.arraycopy(bytes, chunkEnd, bytes, SHORT_PREFIX, kept);
+        filled = SHORT_PREFIX + kept;
+        int length = (int) Math.min(bytes.length - PackedEntry.SLACK - filled, end - position);
+        file.read(bytes, filled, length, position);
         position += length;
-        filled = kept + length;
-        chunkEnd = 0;
+        filled += length;
+        chunkEnd = SHORT_PREFIX;
     }
 }

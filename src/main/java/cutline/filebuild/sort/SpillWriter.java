@@ -2,10 +2,20 @@ package cutline.filebuild.sort;
 
 import java.util.Arrays;
 
-/** Lays out one run, whose entries come in order. */
+/**
+ * Lays out one run, whose entries come in order. Each has four varints: the bytes that its key shares with the one before, and the
+ * lengths of the key's rest, of its record id and of its value. Then come that rest and the value. A chunk's first key is whole.
+ */
 final class SpillWriter {
     static final int CHUNK_BYTES = 16 << 10;
     static final int CHUNK_HEADER_BYTES = 2 * Integer.BYTES;
+
+    static final int VARINT_BITS = 7;
+    static final int MORE = 1 << VARINT_BITS;
+
+    private static final int MOST_LENGTHS_BYTES = 20;
+    /** Only a length of 128 or more takes a byte that a {@link PackedEntry} does not. */
+    private static final int MOST_GROWTH_ONE_IN = 32;
 
     private static final int WRITE_BYTES = 256 << 10;
 
@@ -22,7 +32,7 @@ final class SpillWriter {
     private SpillWriter(long entryBytes, boolean unique, long mostHeldBytes) {
         this.unique = unique;
         this.entryBytes = entryBytes;
-        this.out = new byte[(int) Math.min(mostBytes(entryBytes), mostHeldBytes) + CHUNK_HEADER_BYTES];
+        this.out = new byte[(int) Math.min(mostBytes(entryBytes), mostHeldBytes) + CHUNK_HEADER_BYTES + MOST_LENGTHS_BYTES];
     }
 
     static SpillWriter holdingAll(int entryBytes, boolean unique) {
@@ -35,20 +45,24 @@ final class SpillWriter {
     }
 
     static long mostBytes(long entryBytes) {
-        return entryBytes + CHUNK_HEADER_BYTES * (entryBytes / (CHUNK_BYTES - CHUNK_HEADER_BYTES) + 1);
+        long laidOut = entryBytes + entryBytes / MOST_GROWTH_ONE_IN;
+        return laidOut + CHUNK_HEADER_BYTES * (laidOut / (CHUNK_BYTES - CHUNK_HEADER_BYTES) + 1);
     }
 
-    void add(byte[] bytes, int entry, int size) {
+    /** @param shared with the key before. It may be rounded down to a multiple of four */
+    void add(byte[] bytes, int key, int fieldsLength, int keyLength, int length, int shared) {
+        int omitted = shared;
         if (used == chunkAt) {
-            int keyLength = unique ? PackedEntry.fieldsLength(bytes, entry) : PackedEntry.keyLength(bytes, entry);
-            marks.add(written + chunkAt, bytes, PackedEntry.keyAt(bytes, entry), keyLength);
+            marks.add(written + chunkAt, bytes, key, unique ? fieldsLength : keyLength);
             used += CHUNK_HEADER_BYTES;
+            omitted = 0;
         }
-        if (used + size > out.length) {
-            out = Arrays.copyOf(out, used + size);
+        if (used + MOST_LENGTHS_BYTES + length - omitted > out.length) {
+            out = Arrays.copyOf(out, used + MOST_LENGTHS_BYTES + length - omitted);
         }
-        System.arraycopy(bytes, entry, out, used, size);
-        used += size;
+        putLengths(shared, keyLength - shared, keyLength - fieldsLength, length - keyLength);
+        System.arraycopy(bytes, key + omitted, out, used, length - omitted);
+        used += length - omitted;
         if (used - chunkAt >= CHUNK_BYTES) {
             endChunk();
         }
@@ -76,6 +90,21 @@ final class SpillWriter {
         byte[] bytes = marks.toBytes();
         return new SortedRun(
                 out, used, entryBytes, largestChunk, bytes, SpillFile.checksum(bytes, 0, bytes.length), sum);
+    }
+
+    private void putLengths(int shared, int rest, int id, int value) {
+        if ((shared | rest | id | value) < MORE) {
+            PackedEntry.putInt(out, used, shared | rest << Byte.SIZE | id << 2 * Byte.SIZE | value << 3 * Byte.SIZE);
+            used += Integer.BYTES;
+            return;
+        }
+        for (int length : new int[] {shared, rest, id, value}) {
+            int left = length;
+            for (; left >= MORE; left >>>= VARINT_BITS) {
+                out[used++] = (byte) (left | MORE);
+            }
+            out[used++] = (byte) left;
+        }
     }
 
     private void endChunk() {

@@ -4,7 +4,7 @@ package cutline.filebuild.sort;
  * Sorted entries in a spill file, as chunks that each start with their length and checksum. Its marks, which say where
  * each chunk starts and with what key, stay in the file too, so that memory does not grow with the data.
  *
- * @param entryBytes without the chunks' headers
+ * @param entryBytes as they lay in their buffer, with whole keys
  * @param sum of the entries as they entered the sort
  */
 public record SpilledRun(
