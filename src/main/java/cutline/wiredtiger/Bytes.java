@@ -1,5 +1,6 @@
 package cutline.wiredtiger;
 
+import cutline.base.ShortBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -36,10 +37,8 @@ final class Bytes {
     /** How many leading bytes {@code key} shares with {@code previous}, or -1 unless it sorts after it. */
     static int sharedIfAfter(
             byte[] previous, int previousOffset, int previousLength, byte[] key, int offset, int length) {
-        int shared = Arrays.mismatch(
-                previous, previousOffset, previousOffset + previousLength, key, offset, offset + length);
-        boolean after = shared >= 0
-                && shared < length
+        int shared = ShortBytes.shared(previous, previousOffset, key, offset, Math.min(previousLength, length));
+        boolean after = shared < length
                 && (shared == previousLength
                         || Byte.compareUnsigned(previous[previousOffset + shared], key[offset + shared]) < 0);
         return after ? shared : -1;

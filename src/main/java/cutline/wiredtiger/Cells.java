@@ -1,5 +1,6 @@
 package cutline.wiredtiger;
 
+import cutline.base.ShortBytes;
 /**
  * The cells of a page: keys, values and children's addresses. The static methods write one and return the offset after
  * it. An instance reads a page's cells in turn, and knows the kinds that only the server writes as well.
@@ -78,7 +79,7 @@ final class Cells {
         if (rest >= SHORT_LIMIT) {
             next = PackedInts.put(page, next, rest - SHORT_LIMIT);
         }
-        System.arraycopy(key, offset + prefix, page, next, rest);
+        ShortBytes.append(key, offset + prefix, page, next, rest);
         return next + rest;
     }
 
@@ -90,7 +91,7 @@ final class Cells {
             page[at] = (byte) LONG_VALUE;
             next = PackedInts.put(page, next, length - SHORT_LIMIT);
         }
-        System.arraycopy(value, offset, page, next, length);
+        ShortBytes.append(value, offset, page, next, length);
         return next + length;
     }
 

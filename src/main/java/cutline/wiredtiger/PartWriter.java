@@ -3,6 +3,7 @@ package cutline.wiredtiger;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import cutline.base.ShortBytes;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class PartWriter implements EntryVisitor {
     /** Buffers that a huge entry has grown beyond this are let go at the end of its part. */
     private static final int MAX_KEPT_BYTES = 1 << 20;
 
+    private static final int USUAL_KEY_BYTES = 64;
     private static final byte[] NONE = new byte[0];
 
     private final byte[] recordKey = new byte[PackedInts.MAX_BYTES];
@@ -82,9 +84,9 @@ public final class PartWriter implements EntryVisitor {
         }
         leafSum.add(key, keyOffset, keyLength, value, valueOffset, valueLength);
         if (keyLength > lastKey.length) {
-            lastKey = Bytes.withRoom(lastKey, keyLength);
+            lastKey = Bytes.withRoom(lastKey, Math.max(keyLength, USUAL_KEY_BYTES));
         }
-        System.arraycopy(key, keyOffset + shared, lastKey, shared, keyLength - shared);
+        ShortBytes.append(key, keyOffset, lastKey, 0, keyLength);
         lastKeyLength = keyLength;
     }
 

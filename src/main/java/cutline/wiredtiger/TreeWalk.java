@@ -1,5 +1,6 @@
 package cutline.wiredtiger;
 
+import cutline.base.ShortBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -188,7 +189,7 @@ final class TreeWalk {
         }
         keyLength = prefix + length;
         key = Bytes.withRoom(key, keyLength);
-        System.arraycopy(rest, offset, key, prefix, length);
+        ShortBytes.append(rest, offset, key, prefix, length);
     }
 
     /** Reads with buffers of its own, as the page that names it is still in use. */

@@ -1,5 +1,6 @@
 package cutline.filebuild.sort;
 
+import cutline.base.ShortBytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -39,7 +40,7 @@ final class PackedEntry {
             putInt(to, at + 3 * Integer.BYTES, valueLength);
             keyAt = at + LONG_HEADER_BYTES;
         }
-        System.arraycopy(from, offset, to, keyAt, length);
+        ShortBytes.append(from, offset, to, keyAt, length);
         return keyAt + length;
     }
 
@@ -72,20 +73,10 @@ final class PackedEntry {
         int otherKey = keyAt(bytes, other);
         int length = keyLength(bytes, entry);
         int otherLength = keyLength(bytes, other);
-        int shared = shared(bytes, key, bytes, otherKey, 0, Math.min(length, otherLength));
+        int shared = ShortBytes.shared(bytes, key, bytes, otherKey, Math.min(length, otherLength));
         return shared == length || shared == otherLength
                 ? length - otherLength
                 : Byte.compareUnsigned(bytes[key + shared], bytes[otherKey + shared]);
-    }
-
-    /** How many of their first {@code most} bytes two keys share, which is at least {@code known}. */
-    static int shared(byte[] bytes, int key, byte[] otherBytes, int otherKey, int known, int most) {
-        int at = known;
-        long differing = 0;
-        while (at < most && (differing = word(bytes, key + at) ^ word(otherBytes, otherKey + at)) == 0) {
-            at += Long.BYTES;
-        }
-        return Math.min(at + Long.numberOfLeadingZeros(differing) / Byte.SIZE, most);
     }
 
     /** The first eight of {@code length} bytes, padded with zeros, as a signed number that sorts as they do. */

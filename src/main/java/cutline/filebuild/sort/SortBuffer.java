@@ -1,5 +1,6 @@
 package cutline.filebuild.sort;
 
+import cutline.base.ShortBytes;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -223,7 +224,7 @@ public final class SortBuffer {
         for (int i = from + 1; i < to && shared > 0; i++) {
             int key = PackedEntry.keyAt(entries, placeOf(i)) + depth;
             shared = Math.clamp(PackedEntry.keyLength(entries, placeOf(i)) - depth, 0, shared);
-            shared = PackedEntry.shared(entries, first, entries, key, 0, shared);
+            shared = shared == 0 ? 0 : ShortBytes.shared(entries, first, entries, key, shared);
         }
         return Math.max(shared, 0);
     }

@@ -1,5 +1,6 @@
 package cutline.filebuild.sort;
 
+import cutline.base.ShortBytes;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -159,13 +160,9 @@ public final class SortedEntries {
         int holder = losers[node];
         SpillReader one = runs[comer];
         SpillReader other = runs[holder];
-        int shared = PackedEntry.shared(
-                one.bytes(),
-                one.keyAt(),
-                other.bytes(),
-                other.keyAt(),
-                offsetOf(code),
-                Math.min(one.keyLength(), other.keyLength()));
+        int known = offsetOf(code);
+        int most = Math.min(one.keyLength(), other.keyLength()) - known;
+        int shared = known + ShortBytes.shared(one.bytes(), one.keyAt() + known, other.bytes(), other.keyAt() + known, most);
         long comerCode = codeOf(one, shared);
         long holderCode = codeOf(other, shared);
         int swap = (comer ^ holder) & (int) ((holderCode - comerCode) >> (Long.SIZE - 1));

@@ -7,6 +7,12 @@ final class SpillReader {
 
     private static final int ANY_HAS_MORE = 0x8080_8080;
 
+    private static final int CACHE_LINE = 64;
+    private static final int FETCHED_AHEAD = 8 * CACHE_LINE;
+
+    /** Nothing reads it. It keeps the compiler from leaving out {@link #fetchAhead}. */
+    private final int[] fetched = new int[1];
+
     private final SpillFile file;
     private final long end;
     private final byte[] bytes;
@@ -34,6 +40,7 @@ final class SpillReader {
         if (beginsChunk && !nextChunk()) {
             return false;
         }
+        int before = entryEnd;
         readLengths();
         if (beginsChunk) {
             keyAt = entryEnd;
@@ -42,6 +49,9 @@ final class SpillReader {
             keyAt = entryEnd - shared;
         }
         entryEnd = keyAt + keyLength + valueLength;
+        if ((entryEnd ^ before) >= FETCHED_AHEAD) {
+            fetchAhead();
+        }
         return true;
     }
 
@@ -68,6 +78,15 @@ final class SpillReader {
 
     int end() {
         return entryEnd;
+    }
+
+    /** A merge reads more runs at once than the processor follows. This way it waits for several lines together. */
+    private void fetchAhead() {
+        int sum = 0;
+        for (int ahead = CACHE_LINE; ahead <= FETCHED_AHEAD + CACHE_LINE; ahead += CACHE_LINE) {
+            sum += bytes[Math.min(entryEnd + ahead, filled)];
+        }
+        fetched[0] = sum;
     }
 
     private void readLengths() {

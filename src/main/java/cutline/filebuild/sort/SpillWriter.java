@@ -1,5 +1,6 @@
 package cutline.filebuild.sort;
 
+import cutline.base.ShortBytes;
 import java.util.Arrays;
 
 /**
@@ -61,7 +62,7 @@ final class SpillWriter {
             out = Arrays.copyOf(out, used + MOST_LENGTHS_BYTES + length - omitted);
         }
         putLengths(shared, keyLength - shared, keyLength - fieldsLength, length - keyLength);
-        System.arraycopy(bytes, key + omitted, out, used, length - omitted);
+        ShortBytes.append(bytes, key + omitted, out, used, length - omitted);
         used += length - omitted;
         if (used - chunkAt >= CHUNK_BYTES) {
             endChunk();
