@@ -1,6 +1,7 @@
 package cutline.wiredtiger;
 
 import cutline.base.ShortBytes;
+
 /**
  * The cells of a page: keys, values and children's addresses. The static methods write one and return the offset after
  * it. An instance reads a page's cells in turn, and knows the kinds that only the server writes as well.

@@ -17,12 +17,16 @@ public final class SortBuffer {
     private static final int GROWTH = 4;
     private static final int GATHERED = 128;
     private static final int FETCHED_AHEAD = 16;
+    private static final int USUAL_ENTRY_BYTES = 32;
     private static final int ARRAY_HEADROOM_BYTES = 64;
 
     private final boolean unique;
     private final Consumer<SortedRun> runs;
     private final int mostBytes;
     private final int[] sizes = new int[GATHERED];
+    /** Nothing reads it. It keeps the compiler from leaving out the reads that fill the processor's cache. */
+    private final int[] fetched = new int[GATHERED];
+
     private byte[] entries = new byte[FIRST_BYTES + PackedEntry.SLACK];
     private long[] order = new long[FIRST_ENTRIES];
     private int count;
@@ -137,10 +141,13 @@ public final class SortBuffer {
         }
     }
 
-    /** The entries lie all over the buffer. Reading their sizes first lets the processor wait for many of them at once. */
+    /** The entries lie all over the buffer. Reading their sizes and ends first lets the processor wait for many of them at once. */
     private void gather(int from, int to, SpillWriter run) {
         for (int i = from; i < to; i++) {
             sizes[i - from] = PackedEntry.size(entries, placeOf(i));
+        }
+        for (int i = from; i < to; i++) {
+            fetched[i - from] = entries[placeOf(i) + sizes[i - from] - 1];
         }
         for (int i = from; i < to; i++) {
             int entry = placeOf(i);
@@ -196,14 +203,14 @@ public final class SortBuffer {
             return;
         }
         radix.sort(order, from, to, PLACE_BITS);
-        for (int start = from, end, fetched = from; start < to; start = end) {
+        for (int start = from, end, fetchedTo = from; start < to; start = end) {
             end = start + 1;
             while (end < to && order[end] >> PLACE_BITS == order[start] >> PLACE_BITS) {
                 end++;
             }
             if (end - start > 1) {
-                if (depth == 0 && end > fetched) {
-                    fetched = fetch(Math.max(start, fetched), Math.min(to, end + FETCHED_AHEAD));
+                if (depth == 0 && end > fetchedTo) {
+                    fetchedTo = fetch(Math.max(start, fetchedTo), Math.min(to, end + FETCHED_AHEAD));
                 }
                 sort(start, end, differFrom + BYTES_A_PASS, radix);
             }
@@ -213,7 +220,8 @@ public final class SortBuffer {
     /** Brings entries into the cache, as {@link #gather} does. Returns {@code to}. */
     private int fetch(int from, int to) {
         for (int i = from; i < to; i++) {
-            sizes[i % GATHERED] = entries[placeOf(i)] + entries[placeOf(i) + PackedEntry.SLACK];
+            int last = Math.min(placeOf(i) + USUAL_ENTRY_BYTES, used);
+            fetched[i % GATHERED] = entries[placeOf(i)] + entries[last];
         }
         return to;
     }
@@ -241,9 +249,7 @@ public final class SortBuffer {
         for (int i = from + 1; i < to; i++) {
             long moving = order[i];
             int at = i;
-            for (;
-                    at > from && PackedEntry.compare(entries, (int) moving & PLACE, placeOf(at - 1)) < 0;
-                    at--) {
+            for (; at > from && PackedEntry.compare(entries, (int) moving & PLACE, placeOf(at - 1)) < 0; at--) {
                 order[at] = order[at - 1];
             }
             order[at] = moving;

@@ -162,7 +162,8 @@ public final class SortedEntries {
         SpillReader other = runs[holder];
         int known = offsetOf(code);
         int most = Math.min(one.keyLength(), other.keyLength()) - known;
-        int shared = known + ShortBytes.shared(one.bytes(), one.keyAt() + known, other.bytes(), other.keyAt() + known, most);
+        int shared =
+                known + ShortBytes.shared(one.bytes(), one.keyAt() + known, other.bytes(), other.keyAt() + known, most);
         long comerCode = codeOf(one, shared);
         long holderCode = codeOf(other, shared);
         int swap = (comer ^ holder) & (int) ((holderCode - comerCode) >> (Long.SIZE - 1));

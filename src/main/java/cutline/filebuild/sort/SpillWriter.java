@@ -33,7 +33,8 @@ final class SpillWriter {
     private SpillWriter(long entryBytes, boolean unique, long mostHeldBytes) {
         this.unique = unique;
         this.entryBytes = entryBytes;
-        this.out = new byte[(int) Math.min(mostBytes(entryBytes), mostHeldBytes) + CHUNK_HEADER_BYTES + MOST_LENGTHS_BYTES];
+        this.out = new byte
+                [(int) Math.min(mostBytes(entryBytes), mostHeldBytes) + CHUNK_HEADER_BYTES + MOST_LENGTHS_BYTES];
     }
 
     static SpillWriter holdingAll(int entryBytes, boolean unique) {
