@@ -19,7 +19,7 @@ final class SharedBatch implements Destination {
     private static final double LEAST_PATIENCE_SECONDS = 1;
     private static final int STRETCHES_OF_PATIENCE = 3;
 
-    /** A builder that has not finished a piece for this long is taken to be stuck on its store. */
+    /** A builder that has done nothing but wait for its store for this long is stuck. */
     private static final Duration STUCK_AFTER = Duration.ofSeconds(5);
 
     private final Sharing sharing;
@@ -155,7 +155,7 @@ final class SharedBatch implements Destination {
         long advancedAt = System.nanoTime();
         long done = sharing.rate().total();
         while (!thread.endsWithin(LOOK_EVERY)) {
-            if (sharing.rate().total() != done) {
+            if (sharing.rate().total() != done || !builder.isWhollyStarved()) {
                 done = sharing.rate().total();
                 advancedAt = System.nanoTime();
             } else if (System.nanoTime() - advancedAt > STUCK_AFTER.toNanos()) {

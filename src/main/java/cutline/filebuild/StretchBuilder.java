@@ -60,6 +60,14 @@ final class StretchBuilder {
         return context.disk().isBehind() ? 0 : (double) waiting / threads;
     }
 
+    /** Whether it waits for the store, rather than for a processor, the disk or its turn to work. */
+    boolean isWhollyStarved() {
+        return !context.disk().isBehind()
+                && workers.keySet().stream()
+                        .map(Thread::getState)
+                        .noneMatch(state -> state == Thread.State.RUNNABLE || state == Thread.State.TIMED_WAITING);
+    }
+
     /** How long its threads have run since the last call, in the mean. */
     double takeSecondsRun() {
         ThreadMXBean counters = ManagementFactory.getThreadMXBean();

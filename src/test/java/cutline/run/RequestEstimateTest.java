@@ -20,6 +20,11 @@ class RequestEstimateTest {
         assertThat(RunReader.requestsFor(runs(RUNS), 4L << 30)).isEqualTo(RUNS);
     }
 
+    @Test
+    void aBaseTakesOneRequestForEachRunWithLittleMemoryToo() {
+        assertThat(RunReader.requestsFor(runs(0), 160 << 20)).isEqualTo(RUNS);
+    }
+
     private static List<RunRef> runs(int width) {
         return IntStream.range(0, RUNS)
                 .mapToObj(n -> new RunRef(

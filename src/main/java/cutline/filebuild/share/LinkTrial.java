@@ -1,5 +1,8 @@
 package cutline.filebuild.share;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Decides whether to pull at all. Pulling takes from the builder: its share of a full link, or of the processors and the disk. A
  * store that is the bound, or a busy machine, slows the builder too, and only a trial tells them apart. So a member whose pulls lag,
@@ -23,8 +26,11 @@ public final class LinkTrial {
     /** A builder that waits less than this leaves room on the link. */
     private static final double FED_SHARE = 0.15;
 
-    /** No builder has more, as fetching, writing and collecting garbage need the same processors. */
-    private static final double BEST_YIELD_ALONE = 0.9;
+    /** Stands for it until a trial has measured it. Fetching, writing and collecting garbage need the same processors. */
+    private static final double GUESSED_YIELD_ALONE = 0.65;
+
+    /** Single windows vary widely, and a needless trial leaves peers behind for a long time. */
+    private static final int WINDOWS_OF_EVIDENCE = 3;
 
     /** Sharing spares the store, which other groups need, so a tie goes to it. */
     private static final double CLEARLY = 1.05;
@@ -74,13 +80,13 @@ public final class LinkTrial {
         static final Window EMPTY = new Window(0, 0, 0, 0, 0, 0);
 
         Window plus(Look look) {
-            return new Window(
-                    seconds + look.seconds,
-                    built + look.built,
-                    pulled + look.pulled,
-                    secondsRun + look.secondsRun,
-                    starvedSeconds + look.starved * look.seconds,
-                    busySeconds + (look.areLinksBusy ? look.seconds : 0));
+            return plus(new Window(
+                    look.seconds,
+                    look.built,
+                    look.pulled,
+                    look.secondsRun,
+                    look.starved * look.seconds,
+                    look.areLinksBusy ? look.seconds : 0));
         }
 
         boolean isStarved() {
@@ -89,6 +95,16 @@ public final class LinkTrial {
 
         double rate() {
             return (double) weight() / seconds;
+        }
+
+        Window plus(Window later) {
+            return new Window(
+                    seconds + later.seconds,
+                    built + later.built,
+                    pulled + later.pulled,
+                    secondsRun + later.secondsRun,
+                    starvedSeconds + later.starvedSeconds,
+                    busySeconds + later.busySeconds);
         }
 
         long weight() {
@@ -108,11 +124,17 @@ public final class LinkTrial {
 
     private Window window = Window.EMPTY;
     private Window withPulls = Window.EMPTY;
+
+    /** The latest windows in a row in which pulls lagged, brought less than the builder, and seemed to cost more. */
+    private final List<Window> losing = new ArrayList<>();
+
+    private double yieldAlone = GUESSED_YIELD_ALONE;
     private double secondsAlone;
     private double secondsRunAlone;
     private int windowsAlone;
     private int windowsToWait;
     private int trials;
+    private int starvedTrials;
     private int lostTrials;
     private double secondsWithoutPulls;
     private int windowsBeforeRest;
@@ -136,7 +158,9 @@ public final class LinkTrial {
     public synchronized String describe() {
         return (trials == 0
                         ? ""
-                        : "; in " + trials + " trials it began no pull for " + Math.round(secondsWithoutPulls) + " s")
+                        : "; in " + trials + " trials, " + starvedTrials
+                                + " of them for want of bytes, it began no pull for " + Math.round(secondsWithoutPulls)
+                                + " s")
                 + (secondsRested == 0
                         ? ""
                         : "; it left its processors to the pulls for " + Math.round(secondsRested) + " s");
@@ -170,12 +194,18 @@ public final class LinkTrial {
         boolean mayRest = windowsBeforeRest == 0;
         windowsToWait = Math.max(0, windowsToWait - 1);
         windowsBeforeRest = Math.max(0, windowsBeforeRest - 1);
-        if (window.busySeconds <= BUSY_SHARE * window.seconds) {
-            return;
+        boolean lags = window.busySeconds > BUSY_SHARE * window.seconds;
+        if (mayTry && lags && window.pulled < window.built && CLEARLY * window.yieldShare() < yieldAlone) {
+            losing.add(window);
+        } else {
+            losing.clear();
         }
-        if (mayTry && CLEARLY * window.yieldShare() < BEST_YIELD_ALONE) {
-            beginTrial();
+        if (mayTry && lags && window.isStarved() && window.built > 0) {
+            beginTrial(window);
+        } else if (losing.size() == WINDOWS_OF_EVIDENCE) {
+            beginTrial(losing.stream().reduce(Window.EMPTY, Window::plus));
         } else if (mayRest
+                && lags
                 && last.backlog >= LARGE_BACKLOG
                 && last.isBuilding
                 && window.pulled >= window.built
@@ -207,9 +237,11 @@ public final class LinkTrial {
         return window.seconds > 2 * Math.max(LEAST_WINDOW_SECONDS, LEAST_WINDOW_WEIGHT / withPulls.rate());
     }
 
-    private void beginTrial() {
-        withPulls = window;
-        wasStarved = window.isStarved();
+    private void beginTrial(Window before) {
+        losing.clear();
+        withPulls = before;
+        wasStarved = before.isStarved();
+        starvedTrials += wasStarved ? 1 : 0;
         secondsAlone = 0;
         secondsRunAlone = 0;
         windowsAlone = 0;
@@ -221,13 +253,13 @@ public final class LinkTrial {
         // Older windows count for less, so that it notices a store that has become slow.
         secondsAlone = secondsAlone * 3 / 4 + window.seconds;
         secondsRunAlone = secondsRunAlone * 3 / 4 + window.secondsRun;
+        yieldAlone = wasStarved ? yieldAlone : secondsRunAlone / secondsAlone;
         if (secondsRunAlone / secondsAlone < CLEARLY * withPulls.yieldShare()
                 || (wasStarved && window.starvedSeconds < FED_SHARE * window.seconds)) {
             resumeAfterLoss();
         } else if (!wasStarved && ++windowsAlone >= WINDOWS_BETWEEN_TRIALS) {
-            // Only pulling shows whether it still costs as much. Its first window is not typical.
+            // Only pulling shows whether it still costs as much.
             state = State.PULLING;
-            windowsToWait = 1;
         }
     }
 

@@ -38,7 +38,7 @@ class LinkTrialTest {
     @Test
     void aMemberWhoseProcessorsPayMoreForPullsThanTheyBringNeitherPullsNorServes() {
         assertThat(secondsPulling(300, new Pace(300, 250, 0.3), new Pace(800, 0, 0.8), 0, true))
-                .isLessThan(25);
+                .isLessThan(35);
         assertThat(trial.mayServe()).isFalse();
     }
 
@@ -62,10 +62,21 @@ class LinkTrialTest {
                 .isEqualTo(100);
     }
 
+    /** As on two cores whose network runs on the same cores. */
+    @Test
+    void norDoPullsThatBringMoreThanTheBuilderButForAMoment() {
+        for (int round = 0; round < 10; round++) {
+            assertThat(secondsPulling(10, new Pace(50, 100, 0.18), new Pace(100, 0, 0.45), 0, true))
+                    .isEqualTo(10);
+            assertThat(secondsPulling(4, new Pace(80, 60, 0.3), new Pace(100, 0, 0.45), 0, true))
+                    .isEqualTo(4);
+        }
+    }
+
     @Test
     void aTieGoesToSharingEvenIfTheJvmHasBecomeFasterMeanwhile() {
-        assertThat(secondsPulling(300, new Pace(100, 100, 0.35), new Pace(600, 0, 0.72), 0, true))
-                .isGreaterThan(290);
+        assertThat(secondsPulling(300, new Pace(100, 90, 0.3), new Pace(600, 0, 0.58), 0, true))
+                .isBetween(297.0, 299.0);
     }
 
     @Test
