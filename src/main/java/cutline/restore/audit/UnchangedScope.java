@@ -72,18 +72,20 @@ public record UnchangedScope(Hosts hosts, Scope scope) {
                 EARLIER_ENTRY + ".ts",
                 Fields.of("$gt", new BsonTimestamp(0, 0), "$lte", time.bson()));
         ClusterTime earliest = time.next();
-        for (BsonDocument entry : oplog(group, time).stillOnPrimary(continuing, Fields.of(EARLIER_ENTRY, 1), 0)) {
+        OplogSince.Found open = oplog(group, time).search(continuing, Fields.of(EARLIER_ENTRY, 1), 0);
+        for (BsonDocument entry : open.entries()) {
             for (ClusterTime link = earlierEntry(entry); link.isAfter(ClusterTime.MIN); ) {
                 earliest = earliest.min(link);
                 List<BsonDocument> linked = oplog(group, link.previous())
-                        .stillOnPrimary(new BsonDocument(), Fields.of("ts", 1, EARLIER_ENTRY, 1), 1);
+                        .search(new BsonDocument(), Fields.of("ts", 1, EARLIER_ENTRY, 1), 1)
+                        .entries();
                 if (linked.isEmpty() || !OplogSince.timeOf(linked.getFirst()).equals(link)) {
                     return Optional.empty();
                 }
                 link = earlierEntry(linked.getFirst());
             }
         }
-        return Optional.of(earliest.previous());
+        return open.whole() ? Optional.of(earliest.previous()) : Optional.empty();
     }
 
     private static ClusterTime earlierEntry(BsonDocument entry) {
