@@ -159,6 +159,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [On separate machines](files-on-separate-machines.md) | What broke under power loss, and how fast was the whole restore? |
 | [Recovery time](recovery-time.md) | Where did the whole restore's time and memory go? |
 | [Cold builds](cold-builds.md) | Which compilers does a small build run, and what does TLS cost it? |
+| [The start of a large restore](start-at-size.md) | What happens between the command and the first build on 48 shards? |
 | [Fixed costs of a restore by files](fixed-costs-of-files.md) | What does a small restore by files wait for, before and after its build? |
 | [Stopping a busy member](stopping-a-busy-member.md) | Can a member stop without writing its dirty cache? |
 | [Copying a member's files](copy-and-replay.md) | Is the usual physical restore faster? No |

@@ -8,7 +8,7 @@
 |---|---|---|
 | Writing files | 9.2 core-s a GB and 0.68 core-µs an index entry, on the weakest member's cores, up to 20 | One shard of 10 to 60 GB on 8 to 32 cores; builds with 3 and 20 indexes |
 | Each index of a load beyond three | 1.5 µs an entry | 400 MB with 20 indexes |
-| The last of n like shards | 1 + 0.17 ln(n/2) | Loads on 3 and 48 shards |
+| The last of n like shards | 1 + 0.17 ln(n/2) of their median, or the slowest as it was measured | Loads on 3 and 48 shards |
 | The leader, for each shard beyond two | 0.15 s, and 0.06 s under the block | The same, and files on 48 shards. The leader has been made cheaper since, so refit these |
 
 `WorkloadTest` holds the first within 1.5 of seven of those runs. That is a fit, and no test of prediction.

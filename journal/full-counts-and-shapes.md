@@ -27,10 +27,10 @@ In a second, the agents were killed at 98% of the documents, and one index's fil
 | What it showed | |
 |---|---|
 | Memory | The build's resident size stayed at 4.4 GB, and the agent's under 0.7 |
-| Disk | The spill file of 16 GB stays whole until its index is merged, so 26 GB of files need 42. The plan said 85 GB, as it takes superseded versions and updates for documents where folding is dear. Not changed |
+| Disk | The spill file of 16 GB stays whole until its index is merged, so 26 GB of files need 42. The plan said 85 GB, as it [took updates for documents](bugs/updates-counted-as-documents.md) where folding is dear |
 | The disk check | It counted spill files for the index on `_id`, which needs none. By arithmetic that was a quarter of its answer here. Fixed before the run |
-| The plan's count | 608 million, which is 19% short. Not changed |
-| Progress | It said "4s left" when the documents were written, and the merge then took over a minute. Not changed |
+| The plan's count | 608 million, which is 19% short. Not changed: it rests on three stretches of keys. Stores of 2 to 4 million documents, cut into as many runs, erred by 3 to 5%, so the cause is not known |
+| Progress | It said "4s left" when the documents were written, and the merge then took over a minute. The time left now counts the merge |
 
 ## The plan for 48 such shards
 

@@ -46,6 +46,13 @@ The store's readers used to begin when each had opened the store, so one that sh
 
 With the 1.5 cores for 165 MB/s each way that those machines' counters showed, the limit computes to 63 s for 12.2 GB stored, whatever the store's probe sees above 195 MB/s.
 
+**On 48 shards** the limit was then 96 s, where one slow probe of the store had made it 187. No group now counts as reading the store more slowly than the median member.
+The 144 members' cost for a byte was 2.2 ns of the machine in the median, and 1.4 to 3.7 between the tenths at either end. The counters of a whole build give about 2.4.
+
+But the forecast was 478 s for 284. It took the shard that measured slowest, and multiplied that by 1.54 for the last of 48, which stands for the same differences between machines.
+From that run's probes the slowest shard's filling computes to 289 s and the median's to 177, and they took 273 and 210. The two go together at 0.74, so the probes do tell the slow shards.
+The allowance is now added to the median shard, and the slowest counts as it was measured. That computes to about 320 s.
+
 ## Learning beside measuring
 
 Each restore still [corrects the model](forecast.md), with two changes.

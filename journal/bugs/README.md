@@ -583,9 +583,12 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`verify --time` cut a collection into ranges by the square of its shards](verify-time-cuts-too-many-ranges.md)
 - [A view on `$indexStats` stopped every restore](view-needs-privilege.md)
 - [`status` took a wiped store for a new one](wiped-store-is-a-mild-warning.md)
+- [The plan took updates for documents](updates-counted-as-documents.md)
+- [`explain` said that a member which was down had computed](absent-member-said-to-compute.md)
 
 ## A test was wrong
 
+- [A mutant and a pinned seed no longer tested their guards](two-loosened-simulations.md)
 - [A test class came within seconds of its time limit](class-near-its-time-limit.md)
 - [The balancer split a test's range](balancer-split-a-tests-range.md)
 - [The checker misjudged a run of every step](checker-misjudges-a-run-of-every-step.md)

@@ -3,6 +3,7 @@ package cutline.restore.preview;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
+import com.google.common.math.Quantiles;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.LiveAgents;
@@ -328,17 +329,26 @@ final class Workload {
         return FillRates.demand(rawBytes, storedShare);
     }
 
-    /** Machines differ, so any shard with nearly as much to do may be the last. */
+    /**
+     * Machines differ, so any shard with nearly as much to do may be the last. The busiest may be so only because its machines were
+     * found to be slow, so that allowance is added to the usual one, and not to it.
+     */
     private Map<Work, Double> ofBusiest(Predicate<Work> counted) {
         List<Timing> shards = ofShards.rowKeySet().stream()
                 .map(shard -> new Timing(Maps.filterKeys(secondsOf(shard), counted::test)))
                 .toList();
         Timing busiest =
                 shards.stream().max(Comparator.comparing(Timing::total)).orElse(Timing.NONE);
-        long rivals = shards.stream()
-                .filter(shard -> shard.total().multipliedBy(2).compareTo(busiest.total()) > 0)
-                .count();
-        double straggling = 1 + STRAGGLING * Math.log(Math.max(1, (double) rivals / FEW_SHARDS));
+        List<Long> rivals = shards.stream()
+                .map(shard -> shard.total().toMillis())
+                .filter(millis -> 2 * millis > busiest.total().toMillis())
+                .toList();
+        if (rivals.size() <= FEW_SHARDS) {
+            return busiest.seconds();
+        }
+        double last =
+                Quantiles.median().compute(rivals) * (1 + STRAGGLING * Math.log((double) rivals.size() / FEW_SHARDS));
+        double straggling = Math.max(1, last / busiest.total().toMillis());
         return Maps.transformValues(busiest.seconds(), seconds -> seconds * straggling);
     }
 

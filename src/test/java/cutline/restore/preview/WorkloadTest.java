@@ -10,6 +10,7 @@ import cutline.kit.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,25 @@ class WorkloadTest {
         assertThat(loads(3, List.of(BsonDocument.parse("{key: {_fts: 'text'}}")))
                         .bound())
                 .contains("indexes");
+    }
+
+    @Test
+    void aShardThatWasFoundSlowIsNotAllowedForTwice() {
+        Function<Double, Duration> withSlowest = speed -> {
+            Workload files = new Workload(
+                    48,
+                    1,
+                    shard -> new FillRates(List.of(new Hardware(2, shard.equals("s0") ? speed : 1.0, null, null)), 1),
+                    FillRates.USUAL_STORED_SHARE);
+            for (int shard = 0; shard < 48; shard++) {
+                files.write("s" + shard, SHARD, ordinary(3), List.of());
+                files.restart("s" + shard, 1);
+            }
+            return files.timing().total();
+        };
+
+        assertThat(withSlowest.apply(0.7)).isCloseTo(withSlowest.apply(1.0), Duration.ofSeconds(2));
+        assertThat(withSlowest.apply(0.55)).isGreaterThan(withSlowest.apply(1.0).plusMinutes(10));
     }
 
     @Test
