@@ -1,5 +1,6 @@
 package cutline.run;
 
+import java.util.stream.Stream;
 import cutline.base.Budget;
 import cutline.base.Parallel;
 import java.util.ArrayList;
@@ -33,37 +34,38 @@ final class LocalMerge {
         return passes(lanes, Lane::memory, DIRECT_BYTES).getFirst().size();
     }
 
-    static Cursor<Version> of(RunFetcher fetcher, List<Lane> lanes, Selection selection) {
+    /** Sorted streams for the caller to merge and close. Each merge in between would copy every version. */
+    static List<Cursor<Version>> of(RunFetcher fetcher, List<Lane> lanes, Selection selection) {
         List<List<Lane>> passes = passes(lanes, Lane::memoryWhenLocal, Spills.MERGE_BYTES);
+        int helpers = takeHelpers(passes);
         try (Spills spills = new Spills()) {
-            spillAll(fetcher, passes.subList(1, passes.size()), selection, spills);
-            List<Lane> last = passes.getFirst();
-            Cursor<Version> merged = LocalLanes.merge(fetcher, last, selection);
-            if (spills.memory() + last.stream().mapToLong(Lane::memoryWhenLocal).sum() <= LAST_PASS_BYTES) {
-                return Cursor.merge(List.of(spills.merged(), merged));
+            Consumer<List<Lane>> spill = pass -> spills.add(LocalLanes.merge(fetcher, pass, selection));
+            if (helpers > 0) {
+                // The caller's merge has only one processor, so it is left no pass.
+                Parallel.forEach(1 + helpers, passes, spill);
+                return spills.takeFiles();
             }
-            spills.add(merged);
-            return spills.merged();
+            passes.subList(1, passes.size()).forEach(spill);
+            List<Lane> last = passes.getFirst();
+            if (spills.memory() + last.stream().mapToLong(Lane::memoryWhenLocal).sum() > LAST_PASS_BYTES) {
+                spill.accept(last);
+                return spills.takeFiles();
+            }
+            Cursor<Version> merged = LocalLanes.merge(fetcher, last, selection);
+            return Stream.concat(spills.takeFiles().stream(), Stream.of(merged)).toList();
+        } finally {
+            HELPERS.release(helpers);
         }
     }
 
     /** A small group is one piece, so its other processors would be idle. A lane of large documents gets no company. */
-    private static void spillAll(RunFetcher fetcher, List<List<Lane>> passes, Selection selection, Spills spills) {
+    private static int takeHelpers(List<List<Lane>> passes) {
         boolean areSmall = passes.stream().flatMap(List::stream).noneMatch(lane -> LargeDocuments.areIn(lane.runs()));
         int helpers = 0;
         while (areSmall && helpers < passes.size() - 1 && HELPERS.tryAcquire()) {
             helpers++;
         }
-        Consumer<List<Lane>> spill = pass -> spills.add(LocalLanes.merge(fetcher, pass, selection));
-        if (helpers == 0) {
-            passes.forEach(spill);
-            return;
-        }
-        try {
-            Parallel.forEach(1 + helpers, passes, spill);
-        } finally {
-            HELPERS.release(helpers);
-        }
+        return helpers;
     }
 
     /** Groups lanes so that each group is within the budget, or is one lane. */

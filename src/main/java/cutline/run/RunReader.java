@@ -267,9 +267,11 @@ public final class RunReader {
                 stream(lanes.subList(0, direct), selection).toCursor());
         return direct == lanes.size()
                 ? List.of(fromStore)
-                : List.of(
-                        new MergeInput.OfCursor(LocalMerge.of(fetcher, lanes.subList(direct, lanes.size()), selection)),
-                        fromStore);
+                : Stream.concat(
+                                LocalMerge.of(fetcher, lanes.subList(direct, lanes.size()), selection).stream()
+                                        .map(MergeInput.OfCursor::new),
+                                Stream.of(fromStore))
+                        .toList();
     }
 
     /**

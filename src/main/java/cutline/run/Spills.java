@@ -18,12 +18,17 @@ public final class Spills implements AutoCloseable {
 
     /** Everything added so far. The cursor takes over the files. */
     public Cursor<Version> merged() {
+        return Cursor.merge(takeFiles());
+    }
+
+    /** Few enough to be merged at once, for a caller that has a merge of its own. */
+    List<Cursor<Version>> takeFiles() {
         for (int level = 0; level < levels.size() - 1 && isFull(all()); level++) {
             promote(level);
         }
         List<Spill> all = all();
         levels.clear();
-        return Cursor.merge(all);
+        return List.copyOf(all);
     }
 
     /** What merging the files would hold in memory. */
