@@ -43,6 +43,10 @@ public final class CompactionJob implements Job {
             1,
             Math.min(6, Budget.ofProcess().threads(HEAP_FOR_A_PIECE)));
 
+    /** Of an import's slices, in the memory that a base and the log leave. */
+    private static final int SLICE_PIECES_AT_ONCE =
+            Math.clamp(Budget.ofProcess().memoryBytes() / (5 * HEAP_FOR_A_PIECE), 1, Math.max(1, PIECES_AT_ONCE / 2));
+
     private final AgentContext context;
     private final Settings initial;
     private final Archive archive;
@@ -64,7 +68,7 @@ public final class CompactionJob implements Job {
         String group = context.group().id();
         LayersWriter writer = new LayersWriter(heldLease.takeOver(archive.layers(group)), heldLease::progressed);
         Archive reporting = new Archive(new ReportingStore(archive.store(), heldLease));
-        LayerMerger merger = new LayerMerger(reporting, group, writer, PIECE_BYTES);
+        LayerMerger merger = new LayerMerger(reporting, group, writer, PIECE_BYTES, SLICE_PIECES_AT_ONCE);
         BuildJudge judge = new BuildJudge(context.control(), Optional.of(archive), context.clock());
         BiFunction<Group, LayersWriter, BaseWriter> newBaseWriter = (whose, layers) -> new BaseWriter(
                 reporting,

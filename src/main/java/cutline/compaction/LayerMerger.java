@@ -1,5 +1,7 @@
 package cutline.compaction;
 
+import cutline.base.Parallel;
+import java.util.function.Consumer;
 import cutline.archive.Archive;
 import cutline.archive.Layer;
 import cutline.archive.Layers;
@@ -46,9 +48,16 @@ public final class LayerMerger {
     private final LayersWriter writer;
     private final RunReader reader;
     private final long pieceBytes;
+    private final int piecesAtOnce;
     private @Nullable Rewrite rewrite;
 
     public LayerMerger(Archive archive, String group, LayersWriter writer, long pieceBytes) {
+        this(archive, group, writer, pieceBytes, 1);
+    }
+
+    /** @param piecesAtOnce of slices that come to more than one piece, as an import's do */
+    LayerMerger(Archive archive, String group, LayersWriter writer, long pieceBytes, int piecesAtOnce) {
+        this.piecesAtOnce = piecesAtOnce;
         this.store = archive.store();
         this.log = archive.log(group);
         this.writer = writer;
@@ -147,9 +156,18 @@ public final class LayerMerger {
             deletes.addAndGet(version.kind() == Version.Kind.DELETE ? 1 : 0);
             return version;
         };
-        return LargeDocuments.inTurnFor(
-                slices,
-                () -> writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(counted)));
+        List<Key> cuts = piecesAtOnce > 1 && RunRef.rawBytes(slices) > pieceBytes
+                ? reader.splitPoints(slices, KeyRange.ALL, pieceBytes)
+                : List.of();
+        LayersWriter.Upload upload = writer.upload();
+        Consumer<KeyRange> write = piece -> LargeDocuments.inTurnFor(
+                slices, () -> upload.add(() -> reader.scan(slices, piece).map(counted), Packing.QUICK));
+        if (cuts.isEmpty()) {
+            write.accept(KeyRange.ALL);
+        } else {
+            Parallel.forEach(piecesAtOnce, KeyRange.ALL.cutAt(cuts), write);
+        }
+        return upload.finish(List.of());
     }
 
     private void mergePiece(Batch batch) {
