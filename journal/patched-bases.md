@@ -19,7 +19,8 @@ On a real cluster, restoring 2 MB beside 75 MB wrote no large run, and `verify` 
 **Where a whole base is still written.**
 
 - After a full backup. `delete` in 0.3.1 removes an image's folder whatever else names its runs. So the first small restore after a full backup costs what it did.
-  Raising the ledger's `leastWriter` would shut that command out. But 0.3.1 also pins a store's ledger when it restores from it, so a small restore here could stop another cluster's recovery. That is too much for work in the background.
+  Raising the ledger's `leastWriter` would shut that command out. But an ordinary restore would then stop every older agent and command from writing to the store, for good.
+  The sweep would also have to keep an image's folder for a base whose manifest it cannot read. This was not built.
 - For a capped collection. Its documents' places are versions from before the drop, which the drop hides.
 - After `--from`. Those times wait for a base with a later `from`.
 - If the old base's log reaches below the floor. Its runs would keep deleted documents past their deadline.

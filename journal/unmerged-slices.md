@@ -21,4 +21,21 @@ The aim was twice the compacted time. A plan meets it, and the others do not.
 **Recaps are only a short cut.** Merging, sweeping, `verify`, the self-check and `copy` read the links themselves. So a lost link is found as before, though a fold of a long backlog may get past it.
 A cache of links would not have helped, as the four readers are four processes.
 
-**What stands in the way.** Every slice spans all keys, so even `get` must fetch 2,000 of them for their filters, and that is most of its 15 core-seconds. Only merging removes that. A build's last pass and its fold still run on one processor, and copy each version.
+## One merge at the end
+
+The local files went through three merges in a row, each of which copied every version, and the last pass was left to the same thread. Now the helpers take every pass, and the fold's own merge reads their files.
+Reading the 2,000 slices alone, from memory, that thread's time fell from 6.4 and 6.7 core-s to 1.9 twice, and all threads' from 21 and 24 to 17 and 19. The two builds ran in turn.
+
+The whole restore by files then took 43 s against 20 compacted, at a load of 300, and before it 40 against 16, at a load of 130 to 200. Its agent needs 49 to 52 core-s against 15 to 16, with no change that shows. So it still misses twice the compacted time, by a tenth in that one run.
+
+## What stands in the way
+
+Every slice spans all keys, so even `get` must fetch 2,000 of them for their filters. It takes 12 to 13 core-s against 2.5, and three fifths of its samples are in the S3 client, whose code is still cold.
+
+| Option | Result |
+|---|---|
+| Compile sooner in `get` | 8 to 9 core-s, but every other `get` pays 0.4 more. Left out |
+| An object with the filters of each 32 slices | It would leave about 90 requests. But every log would write it each minute, for a compactor that is seldom stopped. Not built |
+| Cut a small group into several pieces | Each would fetch all 2,000 slices again. Not built |
+
+A restore has to decode, merge and write out every version once more than from a layer, which is 15 core-s here. Only compaction removes that.

@@ -1,7 +1,5 @@
 package cutline.compaction;
 
-import cutline.base.Parallel;
-import java.util.function.Consumer;
 import cutline.archive.Archive;
 import cutline.archive.Layer;
 import cutline.archive.Layers;
@@ -12,6 +10,7 @@ import cutline.archive.Slice;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.chain.Chain;
 import cutline.chain.Link;
 import cutline.compaction.LayersWriter.Written;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;

@@ -1,6 +1,5 @@
 package cutline.run;
 
-import java.util.stream.Stream;
 import cutline.base.Budget;
 import cutline.base.Parallel;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Merges lanes that are too many for memory, in passes through local files. */
 final class LocalMerge {

@@ -26,8 +26,12 @@ class LayerMergerTest {
     private final Archive archive = new Archive(store);
     private final ModelGroup model = new ModelGroup(archive, PLAIN, new Random(1), 5000);
     private final List<ClusterTime> times = new ArrayList<>();
-    private final LayerMerger merger =
-            new LayerMerger(archive, PLAIN.id(), new LayersWriter(archive.layers(PLAIN.id()).takeOver(1, "merger"), () -> {}), 1_000_000, 3);
+    private final LayerMerger merger = new LayerMerger(
+            archive,
+            PLAIN.id(),
+            new LayersWriter(archive.layers(PLAIN.id()).takeOver(1, "merger"), () -> {}),
+            1_000_000,
+            3);
 
     @BeforeEach
     void writeSlices() {
