@@ -27,6 +27,18 @@ The rules were compared in a model, which `ClientPaceTest` keeps: writes queue o
 I expected the pooled percentile to be best, as it is the aim itself. But one stall decides a pooled percentile, and only a median forgets it.
 The third rule passed the model and then stayed at 20 MB/s on a real member, on a machine so busy that one sample in five was slow by itself. Hence the last.
 
+## On a real member
+
+One member with 1.2 GB and its agent were pinned to four cores, beside 2,500 majority writes a second. `--max-rate 10GB` stood for the old behaviour, and the two ran in turn. Other work kept the machine at a load of 250 to 300, on those cores too.
+
+| | Flat out | Giving way | Flat out | Giving way |
+|---|---|---|---|---|
+| 99th percentile just before, ms | 111 | 280 | 177 | 146 |
+| During the copy | 286 | 281 | 163 | 170 |
+| MB/s | 64 | 35 | 86 | 43 |
+
+The paced copies stayed within 1.2 times the usual, and left the least rate. But the usual itself varied by more than twice, so this does not show that the aim is met. That takes the first measurement again, on a quiet machine.
+
 ## What it does not do
 
 It does not see readers. It never goes below 20 MB/s, where a shard of 750 GB takes ten hours. It paces only reading, so the sorted stripes of a collection with random ids are still compressed in bursts. The comparison after a full backup is not paced.

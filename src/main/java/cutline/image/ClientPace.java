@@ -30,7 +30,7 @@ final class ClientPace {
     private static final int SAMPLES_KEPT = 120;
 
     private final Queue<Double> usualTails = EvictingQueue.create(SAMPLES_KEPT);
-    private Latencies sample = Latencies.NONE;
+    private WriteLatencies sample = WriteLatencies.NONE;
     private boolean wasSlow;
     private volatile long rate = Long.MAX_VALUE;
     private volatile boolean hasGivenWay;
@@ -44,13 +44,13 @@ final class ClientPace {
     }
 
     /** For one thread. Both are of the last {@link #STEP}. */
-    void step(Latencies writes, long copiedBytesPerSecond) {
+    void step(WriteLatencies writes, long copiedBytesPerSecond) {
         boolean quiet = writes.total() < FEW_WRITES;
         sample = sample.plus(writes);
         boolean isWhole = sample.total() >= WRITES_IN_A_SAMPLE;
         double tail = sample.exceededBy(TAIL);
         if (isWhole) {
-            sample = Latencies.NONE;
+            sample = WriteLatencies.NONE;
             if (rate == LEAST_BYTES_PER_SECOND) {
                 usualTails.add(tail);
             }

@@ -22,7 +22,7 @@ public final class ClientWatch implements AutoCloseable {
     private final ClientPace pace = new ClientPace();
     private @Nullable Thread thread;
 
-    private record Sample(BsonValue process, Latencies writes, long copiedBytes, Duration at) {}
+    private record Sample(BsonValue process, WriteLatencies writes, long copiedBytes, Duration at) {}
 
     private ClientWatch() {}
 
@@ -77,7 +77,7 @@ public final class ClientWatch implements AutoCloseable {
             BsonDocument status = context.place().primary().run(Server.ADMIN, STATUS, PROBE);
             return new Sample(
                     status.getDocument("repl").getDocument("topologyVersion").getObjectId("processId"),
-                    Latencies.ofWrites(status),
+                    WriteLatencies.of(status),
                     heldLease.bytesRead(),
                     context.clock().uptime());
         } catch (MongoException noPrimary) {

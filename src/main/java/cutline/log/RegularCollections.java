@@ -98,6 +98,7 @@ final class RegularCollections {
                 .map(base -> suspectsIn(archive, view.sources(base, view.log().readThrough())));
     }
 
+    /** By the group's own state, as its log has the updates of orphans too. It reads no document. */
     private static Set<UUID> suspectsIn(Archive archive, Sources sources) {
         GroupAt state = new GroupAt(new RunReader(archive.store()), sources);
         IrregularKeys irregular = new IrregularKeys(sources, KeyRange.ALL);

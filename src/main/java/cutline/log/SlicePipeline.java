@@ -84,7 +84,7 @@ final class SlicePipeline<S> implements AutoCloseable {
 
     private List<S> takeUploaded() {
         List<S> slices = new ArrayList<>();
-        while (slices.size() < slicesInACommit && uncommitted.peek() instanceof Waiting<S> next && next.isUploaded) {
+        while (slices.size() < slicesInACommit && !uncommitted.isEmpty() && uncommitted.element().isUploaded) {
             slices.add(uncommitted.remove().slice);
         }
         return slices;

@@ -59,7 +59,7 @@ final class SliceSorter implements AutoCloseable {
         private static final int PLACE_BYTES = 40;
 
         private static final int OBJECT_BYTES = 100;
-        private static final Version.Kind[] KINDS = Version.Kind.values();
+        private static final List<Version.Kind> KINDS = List.of(Version.Kind.values());
 
         private final List<ByteBuffer> pages = new ArrayList<>();
         private final List<@Nullable Version> large = new ArrayList<>();
@@ -98,7 +98,7 @@ final class SliceSorter implements AutoCloseable {
                     .putShort((short) version.body().length)
                     .putLong(version.time().value())
                     .putLong(version.ordinal())
-                    .put((byte) version.kind().ordinal())
+                    .put((byte) KINDS.indexOf(version.kind()))
                     .put(version.key().bytes())
                     .put(version.body());
             return place;
@@ -133,13 +133,18 @@ final class SliceSorter implements AutoCloseable {
             ByteBuffer page = pageOf(place);
             int head = offsetOf(place);
             int key = head + HEAD_BYTES;
-            int body = key + keyLength(place);
             return new Version(
-                    new Key(Arrays.copyOfRange(page.array(), key, body)),
+                    new Key(copyOf(page, key, keyLength(place))),
                     timeAt(place),
                     page.getLong(head + 2 * Short.BYTES + Long.BYTES),
-                    KINDS[page.get(key - 1)],
-                    Arrays.copyOfRange(page.array(), body, body + page.getShort(head + Short.BYTES)));
+                    KINDS.get(page.get(key - 1)),
+                    copyOf(page, key + keyLength(place), page.getShort(head + Short.BYTES)));
+        }
+
+        private static byte[] copyOf(ByteBuffer page, int from, int length) {
+            byte[] copy = new byte[length];
+            page.get(from, copy);
+            return copy;
         }
 
         private ClusterTime timeAt(long place) {

@@ -67,7 +67,7 @@ class ClientPaceTest {
 
     @Test
     void theServersBucketsAreRead() {
-        Latencies writes = Latencies.ofWrites(BsonDocument.parse(
+        WriteLatencies writes = WriteLatencies.of(BsonDocument.parse(
                 "{opLatencies: {writes: {histogram: [{micros: 1024, count: 98}, {micros: 6144, count: 2}]}}}"));
 
         assertThat(writes.exceededBy(0.01)).isEqualTo(7168);
@@ -76,7 +76,7 @@ class ClientPaceTest {
 
     private Felt run(ClientPace pace, int seed, int writesInAStep, double room) {
         Random random = new Random(seed);
-        Latencies all = Latencies.NONE;
+        WriteLatencies all = WriteLatencies.NONE;
         double copied = 0;
         for (int step = 1; step <= STEPS; step++) {
             double rate = Math.min(FLAT_OUT, (double) pace.bytesPerSecond());
@@ -90,8 +90,8 @@ class ClientPaceTest {
                 counts.merge(
                         bucketOf((long) micros + (random.nextDouble() < stalledShare ? 30_000 : 0)), 1L, Long::sum);
             }
-            pace.step(new Latencies(counts), (long) rate);
-            all = all.plus(new Latencies(counts));
+            pace.step(new WriteLatencies(counts), (long) rate);
+            all = all.plus(new WriteLatencies(counts));
             copied += rate;
         }
         return new Felt(all.exceededBy(0.01), copied / STEPS);

@@ -265,6 +265,7 @@ class LayersTest {
                         "Moment",
                         "MongoSource",
                         "NameHolders",
+                        "RegularCollections",
                         "RenameRecorder",
                         "Renames",
                         "RestoreJob",

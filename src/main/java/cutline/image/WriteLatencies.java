@@ -11,14 +11,14 @@ import org.bson.BsonValue;
  *
  * @param counts by the least microseconds of a bucket
  */
-record Latencies(NavigableMap<Long, Long> counts) {
-    static final Latencies NONE = new Latencies(new TreeMap<>());
+record WriteLatencies(NavigableMap<Long, Long> counts) {
+    static final WriteLatencies NONE = new WriteLatencies(new TreeMap<>());
 
     /** The server's buckets begin at each power of two, and from here on also halfway between. It lists only those that it has used. */
     private static final long HALVED_FROM_MICROS = 2048;
 
     /** Since the server started, from {@code serverStatus}. */
-    static Latencies ofWrites(BsonDocument status) {
+    static WriteLatencies of(BsonDocument status) {
         NavigableMap<Long, Long> counts = new TreeMap<>();
         for (BsonValue each :
                 status.getDocument("opLatencies").getDocument("writes").getArray("histogram")) {
@@ -27,14 +27,14 @@ record Latencies(NavigableMap<Long, Long> counts) {
                     bucket.getNumber("micros").longValue(),
                     bucket.getNumber("count").longValue());
         }
-        return new Latencies(counts);
+        return new WriteLatencies(counts);
     }
 
-    Latencies plus(Latencies other) {
+    WriteLatencies plus(WriteLatencies other) {
         return adding(other, 1);
     }
 
-    Latencies since(Latencies earlier) {
+    WriteLatencies since(WriteLatencies earlier) {
         return adding(earlier, -1);
     }
 
@@ -55,10 +55,10 @@ record Latencies(NavigableMap<Long, Long> counts) {
         return 0;
     }
 
-    private Latencies adding(Latencies other, int sign) {
+    private WriteLatencies adding(WriteLatencies other, int sign) {
         NavigableMap<Long, Long> sum = new TreeMap<>(counts);
         other.counts.forEach((micros, count) -> sum.merge(micros, sign * count, Long::sum));
-        return new Latencies(sum);
+        return new WriteLatencies(sum);
     }
 
     private static long widthOf(long start) {
