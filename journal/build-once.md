@@ -13,7 +13,8 @@ Two earlier designs kept a group in step with its worst member. [The shared down
 | `Pulls` | A few threads for each peer, which take its offers in the plan's order |
 | `Outlook` | When each missing stretch would arrive by pulling alone, and so what to build |
 | `SharedBatch` | Builds that, until nothing is missing. With no peer in reach every stretch would arrive never, so it builds all |
-| `LinkTrial` | Stops the pulls while the member's own link is the bound |
+| `LinkTrial` | Stops the pulls while they take more from the builder than they bring, and rests the builder while the reverse holds |
+| `BuilderThread` | Lets the member go on without a builder that is stuck on its store |
 | `Audit` | [The repeats](checking-one-build.md) |
 
 A member first builds its own third. After that there is one rule. It finds the stretch that would arrive last, and takes stretches from there backwards for as long as building all that it has taken is sooner, by a margin of a quarter.
@@ -101,15 +102,58 @@ The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on
 
 The members of a shard ended within 5 s of each other.
 
+## What pulls cost the processor
+
+The first trial began only for a builder that lacked bytes. It now also reads how long the builder's threads have run. A window's *yield* is all that was built and pulled, as a share of what those threads would make if they ran all the time.
+Unlike a rate, that does not grow as the JVM warms up. A member that lacks processors also stops serving during its trial, as sending costs as much as receiving.
+
+| When does such a trial begin? | Result |
+|---|---|
+| After one window of lagging pulls with a yield under 0.86 | **Wrong.** On 48 shards of two cores nearly every member made two trials, for 13 s in the mean, and one of the 144 stayed alone for long. The median build took 206 s against 195, in one run each. A builder alone has far less than that yield there, as the store's bytes pass the same tunnel |
+| When costs, apportioned by bytes, predict a win | Computed only. It takes a store's byte to cost as much as a peer's, and so never predicts the case that loses |
+| **After three windows in a row in which pulls lag, bring less than the builder, and yield under 0.62.** A trial's own yield then replaces the guess | Only `LinkTrialTest` has run it against costly links |
+
+On those 48 shards the slowest members had the opposite trouble. Their builders took a third of their processors while their pulls fell behind, and [their peers then left](bugs/peers-leave-a-member-that-pulls.md).
+A member that lacks four finished stretches now begins no more of its own, for as long as its pulls alone are as fast as both were. Giving the builder's threads a lower priority would need no rule. But it cannot be undone, and would also yield to every other program.
+
+## Where it cannot share
+
+`bench-build` with 2.1 GB, two threads and 1 GB. The closed ports of the last two rows ran at the same time as their builds alone. Each is one run, at a load of 25 to 260.
+
+| Change | Case | core-s a member | Alone |
+|---|---|---|---|
+| Before | Links of 2 MB/s | 43.0 to 43.8 | 33.0 to 33.7 |
+| Batches are copied only for peers that keep up; also with whole runs, below | The same | 39.6 to 41.8 | 32.7 to 33.6 |
+| The same | Closed ports | 39.1 to 40.5 | 36.2 to 37.9 |
+| No thread looks for stretches until a peer is in reach | Closed ports | **37.3 to 38.0** | 36.4 to 36.6 |
+
+We had blamed TLS, but setting it up takes 0.35 core-s. Idle threads that looked ten times a second took 0.5, and more in the compiler. The second and third reader take 0.5.
+
+## Requests
+
+Earlier figures for each GB are for each GB of documents. For each stored GB they are 2.2 times as many.
+These are the three thirds of `14000000-68`, folded with 500 MB and two threads: 14.3 GB of documents, and 6.6 GB in about 590 runs. Each member makes 78 more requests for records and manifests.
+
+| Requests | First third | Second | Last | The group, for each GB of documents |
+|---|---|---|---|---|
+| Before | 908 | 976 | 1,754 | 271 |
+| **A base's runs come whole, and sizes are not rounded to powers of two** | 375 | 386 | 1,230 | **156** |
+
+Four fifths of the layers' bytes lie in the last third, as new documents are the busy ones. There 68 layers each hold a request of about 1 MB.
+With a consumer at a builder's pace, the last third's threads waited for 1.0 s of 34, against 1.6 before. Giving the layers three fifths more memory saved another 29% of its requests, but they then waited for 3.0 s, so that was left out.
+
+A burst of about 4,200 requests after a restore matches `Images.estimateStoredBytes`, which on a store of 68 layers made 4,245 for 60 MB. Each of its 64 samples reads a block of every layer.
+It runs at most once for each hourly layer, and fewer samples would misjudge mixed data, so it stays.
+
 ## What stands in the way
 
 - **The goal of 170 s was missed.** On two cores members idled for 1 to 4%. The tunnel took 37% of their time, in proportion to the bytes, and the build 52%. Of the build's samples 45% were in snappy and zstd, and 12% in sockets and TLS. The optimising compiler took 13% of its time.
   Each member receives 15.6 GB, where a third of the store and two thirds of the finished files would be 14.6. So little is left to save but by a denser page.
-- **The goal of 120 requests a GB was missed.** With 500 MB of heap, 69 layers share 170 MB of read-ahead, which alone gives about 150. Each member also opens every layer for itself, and so does each series that is taken from another. That is a fixed cost, of about 300 requests for each further member.
+- **The goal of 120 requests a GB was missed,** with 156 for each GB of documents and 335 for each stored GB. One request for each run would already be 90 for each stored GB.
+  The layers would have to wait on disk to get near that. A build could then not begin until a whole run of each had come, which is 620 MB.
 - **It loses by a fifth where the store costs nothing and the links cost processor time.** In the last row each member gave about 2.5 cores to the tunnel, and read 110 to 210 MB/s from its disk to serve peers that lagged. Its build still used 104 to 109 core-s, against 112 to 140.
-  The trial is unlikely to help, as that builder lacks processors and not bytes. Beginning one whenever the pulls lag might, and has not been tried.
-- **A small build loses where it cannot share.** Setting up TLS and a second or third reader cost 4 core-s with closed ports, which is a tenth of a build of 2 GB, and 9 with links of 2 MB/s. Whether large builds stay within 5% was not timed here.
+  That was before the trial counted processor time. It needs 6 s of evidence, so it can do little for a build of 20 s.
+- **Behind very slow links a small build loses a fifth.** It still compiles the code that pulls and serves, and starts more readers. A closed port costs 3%.
 - **The goal of 1.6 GB/s on three members of eight cores was missed by 31%,** with 1.10. That is 1.5 times the slope of 58da9248, and the goal was twice.
   Between the medians a member's processor time grows by 6.7 core-s a GB, against 10.8. Eight cores allow 1.2 GB/s at that cost, and the goal needs 5.0 or less.
-- A builder that waits for its store holds up its member, even if peers have delivered everything.
 - Each member still merges every index. With 15 indexes, merging once took 11.4 core-s a GB against 13.6 in the prototype, and sent a fifth more.

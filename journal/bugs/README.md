@@ -605,3 +605,4 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [Two random tests raced MongoDB itself](tests-race-the-server.md)
 - [`scripts/fleet` deleted `/dev/null`](fleet-deletes-dev-null.md)
 - [A save raced the end of a shared build](save-races-the-end-of-a-build.md)
+- [Finished members were swapped while a peer still pulled from them](peers-leave-a-member-that-pulls.md)

@@ -43,6 +43,7 @@ final class Pulls implements AutoCloseable {
     private static final double SENT_BYTES_A_WEIGHT = 0.6;
 
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+    private static final Duration LOOK_FOR_PEERS_EVERY = Duration.ofSeconds(1);
 
     private final Sharing sharing;
     private final BuildContext context;
@@ -65,12 +66,11 @@ final class Pulls implements AutoCloseable {
 
     void start(StretchBuilder builder) {
         if (!pulling.isEmpty()) {
-            Thread.ofPlatform().daemon().name("link-trial").start(() -> feedTrial(builder));
-        }
-        for (Peer peer : pulling.keySet()) {
-            for (int call = 0; call < LEAST_CALLS + builder.threads() / THREADS_A_CALL; call++) {
-                Thread.ofPlatform().daemon().name("pull-" + peer.number()).start(() -> work(peer));
-            }
+            Thread.ofPlatform().daemon().name("link-trial").start(() -> {
+                awaitAnyPeer();
+                pulling.keySet().forEach(peer -> startCalls(peer, builder));
+                feedTrial(builder);
+            });
         }
     }
 
@@ -95,6 +95,21 @@ final class Pulls implements AutoCloseable {
         calls.forEach(Pulls::hangUp);
     }
 
+    /** So that a closed port costs no looking. */
+    private void awaitAnyPeer() {
+        for (long seen = sharing.news().count();
+                !isClosed && sources().isEmpty();
+                seen = sharing.news().count()) {
+            sharing.news().awaitAfter(seen, LOOK_FOR_PEERS_EVERY);
+        }
+    }
+
+    private void startCalls(Peer peer, StretchBuilder builder) {
+        for (int call = 0; call < LEAST_CALLS + builder.threads() / THREADS_A_CALL; call++) {
+            Thread.ofPlatform().daemon().name("pull-" + peer.number()).start(() -> work(peer));
+        }
+    }
+
     private Optional<Outlook.Source> sourceOf(Peer peer) {
         return peer.source(sharing.build(), Map.copyOf(pullingFrom(peer)))
                 .map(source -> sharing.trial().mayPull() && !source.bulletin().declines()
@@ -111,6 +126,7 @@ final class Pulls implements AutoCloseable {
         Duration lookedAt = clock.uptime();
         long builtBefore = sharing.rate().total();
         long pulledBefore = weightPulled();
+        double _ = builder.takeSecondsRun();
         for (clock.sleep(LOOK_EVERY); !isClosed; clock.sleep(LOOK_EVERY)) {
             Duration passed = clock.since(lookedAt);
             long built = sharing.rate().total();

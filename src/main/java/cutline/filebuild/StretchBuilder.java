@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -37,7 +38,7 @@ final class StretchBuilder {
     private final int threads;
 
     /** Each with the processor time that it had used when it was last asked. */
-    private final Map<Thread, Long> workers = new ConcurrentHashMap<>();
+    private final Map<Thread, AtomicLong> workers = new ConcurrentHashMap<>();
 
     /** @param collections by their places in the request */
     StretchBuilder(BuildContext context, ClusterAt cluster, Map<Integer, CollectionLayout> collections, int threads) {
@@ -72,12 +73,9 @@ final class StretchBuilder {
     double takeSecondsRun() {
         ThreadMXBean counters = ManagementFactory.getThreadMXBean();
         long nanos = 0;
-        for (Map.Entry<Thread, Long> worker : workers.entrySet()) {
-            long before = worker.getValue();
-            long now =
-                    Math.max(before, counters.getThreadCpuTime(worker.getKey().threadId()));
-            workers.replace(worker.getKey(), now);
-            nanos += now - before;
+        for (Map.Entry<Thread, AtomicLong> worker : workers.entrySet()) {
+            long now = counters.getThreadCpuTime(worker.getKey().threadId());
+            nanos += Math.max(0, now - worker.getValue().getAndAccumulate(now, Math::max));
         }
         return (double) nanos / 1e9 / threads;
     }
@@ -125,7 +123,7 @@ final class StretchBuilder {
     }
 
     private void work(Series tasks) {
-        workers.put(Thread.currentThread(), 0L);
+        workers.put(Thread.currentThread(), new AtomicLong());
         DocumentFeed.Writers writers = new DocumentFeed.Writers();
         for (Task task = tasks.take(); task != null; task = tasks.take()) {
             Task taken = task;
