@@ -105,7 +105,9 @@ final class SharedBatch implements Destination {
         sharing.requireNoDoubt();
         int number = stretch.number();
         try (Work.Scope _ = Work.awaiting(Cause.PEERS)) {
-            while (!sharing.trial().mayBuild() && receiver.wants(stretch)) {
+            while (!sharing.trial().mayBuild()
+                    && receiver.wants(stretch)
+                    && !pulls.sources().isEmpty()) {
                 sharing.news().awaitAfter(sharing.news().count(), LOOK_EVERY);
                 pulls.requireNoFault();
                 sharing.requireNoDoubt();
