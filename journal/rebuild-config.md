@@ -42,6 +42,22 @@ A router may have seen that commit, so every chunk's major version is raised by 
 `ConfigRebuildIT` has logins. Its lost seconds hold a migration, a split, two new sharded collections, a new database, a rename and two drops, and the group dies just after it has committed another migration.
 The command is killed once. It has passed on MongoDB 7.0, 8.0 and 8.3. `RoutingMendTest` has the refusals.
 
+## Time
+
+`scripts/test --only ConfigRebuildBenchmark` has 300,000 ranges on two shards, with logins, MongoDB 8.0 and one member in each group. A range moves in the lost seconds, so all ranges come from a shard.
+The clock starts at the loss, and so includes the 35 s of silence, which will have passed before an operator begins. Both runs shared 32 cores with other work, at a load average of 120 to 270.
+
+| Seconds after the loss | First run | Second run |
+|---|---|---|
+| The plan is shown | Not taken | 51 |
+| The folder is made | 101 | 85 |
+| The group has a primary | 103 | 87 |
+| A restarted router has counted every document | 114 | 99 |
+| A backup is done | Not taken | 114 |
+
+In the second run the command took 20 core-seconds and 1.1 GB, and its private `mongod` about 10 core-seconds. The goal was two minutes, so nothing was tuned.
+The one migration and `checkMetadataConsistency` that follow took some minutes more. The likely cause is that each shard stores all 300,000 ranges again under their raised versions. That was not measured.
+
 ## What remains
 
 1. `movePrimary`, a finished reshard and `refineCollectionShardKey` in the lost seconds are refused, although the caches would often prove them.
