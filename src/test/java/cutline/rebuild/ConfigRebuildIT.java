@@ -151,19 +151,19 @@ class ConfigRebuildIT {
     }
 
     private static void aRouterThatRestartsTakesTheTimesOfOneThatDidNot() {
-        List<BsonDocument> keys = site.cluster().routers().stream()
+        List<Long> keys = site.cluster().routers().stream()
                 .map(router -> {
                     String uri = site.cluster().uri(Access.BACKUP).replaceFirst("@[^/]*", "@" + router.address());
                     try (MongoClient client = MongoClients.create(new ConnectionString(uri));
                             ClientSession session = client.startSession()) {
                         client.getDatabase("shop").getCollection("late").countDocuments(session);
                         BsonDocument signature = session.getClusterTime().getDocument("signature");
-                        return new BsonDocument("keyId", signature.getInt64("keyId"));
+                        return signature.getInt64("keyId").getValue();
                     }
                 })
                 .distinct()
                 .toList();
-        assertThat(keys).hasSize(1);
+        assertThat(keys).hasSize(1).doesNotContain(0L);
     }
 
     private static void itTakesCommandsAndTheHistoryGoesOn() {

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
+import org.bson.BsonInt64;
 
 /** A config group that has been shown to be lost, with its routing brought up to date. Making one changes nothing. */
 public final class ConfigPlan {
@@ -49,11 +49,12 @@ public final class ConfigPlan {
         List<Witness> witnesses = shards.fromEach(shard -> shard.witness(time()));
         this.routing = new RoutingMend(lost.routing(), witnesses, time(), anchor.time()).run();
 
-        List<BsonValue> stored =
-                lost.signingKeys().stream().map(key -> key.get("_id")).toList();
-        this.hasSigningKeys = shards.fromEach(LiveShard::signingKey).stream()
-                .flatMap(Optional::stream)
-                .allMatch(stored::contains);
+        List<BsonInt64> stored =
+                lost.signingKeys().stream().map(key -> key.getInt64("_id")).toList();
+        this.hasSigningKeys = !(shards.demandLogins() && stored.isEmpty())
+                && shards.fromEach(LiveShard::signingKey).stream()
+                        .flatMap(Optional::stream)
+                        .allMatch(stored::contains);
     }
 
     /**

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
+import org.bson.BsonInt64;
 import org.bson.BsonObjectId;
 import org.bson.BsonRegularExpression;
 import org.bson.BsonTimestamp;
@@ -72,14 +74,13 @@ record LiveShard(String name, Endpoint primary) {
                 .keySet();
     }
 
-    /** The id of the key with which it signs times for this login. Empty if it needs none. */
-    Optional<BsonValue> signingKey() {
+    /** The id of the key with which it signs times for this login. Empty with no login, or one that may do anything. */
+    Optional<BsonInt64> signingKey() {
         return Optional.of(primary.run(Server.ADMIN, Server.command("hello"))
                         .getDocument("$clusterTime")
                         .getDocument("signature")
                         .getInt64("keyId"))
-                .filter(id -> id.getValue() != 0)
-                .map(BsonValue.class::cast);
+                .filter(id -> id.getValue() != 0);
     }
 
     /** The latest time of the config group's that has reached it, from anywhere. */
@@ -175,7 +176,9 @@ record LiveShard(String name, Endpoint primary) {
                     String chunks = "cache.chunks." + Fields.text(row, "_id");
                     return find(Server.CONFIG, chunks, Fields.of("sort", Fields.of("lastmod", -1), "limit", 1)).stream()
                             .map(newest -> new CollectionRouting(
-                                    entry, newest.getTimestamp("lastmod"), () -> chunksIn(chunks, entry.get("uuid"))))
+                                    entry,
+                                    newest.getTimestamp("lastmod"),
+                                    () -> chunksIn(chunks, entry.getBinary("uuid"))))
                             .toList();
                 })
                 .toList();
@@ -297,8 +300,8 @@ record LiveShard(String name, Endpoint primary) {
     }
 
     private static BsonValue idIn(BsonDocument entry) {
-        return entry.getDocument(Fields.text(entry, "op").equals("u") ? "o2" : "o")
-                .get("_id");
+        return Objects.requireNonNull(entry.getDocument(Fields.text(entry, "op").equals("u") ? "o2" : "o")
+                .get("_id"));
     }
 
     private static ClusterTime timeOf(BsonDocument entry) {

@@ -8,6 +8,7 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
+import cutline.mongo.Access;
 import cutline.mongo.Connector;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Seeds;
@@ -47,6 +48,10 @@ final class Survivors {
 
     <T> List<T> fromEach(Function<LiveShard, T> ask) {
         return Parallel.map(AT_ONCE, shards, ask);
+    }
+
+    boolean demandLogins() {
+        return connector.logsIn();
     }
 
     LiveShard any() {
@@ -112,11 +117,15 @@ final class Survivors {
     }
 
     private static ClusterTime commit(LiveShard shard) {
+        Refused wrongLogin = new Refused(shard.name() + " needs another login; put the agents' login in --cluster");
         try {
+            if (!Access.BACKUP.isHeldOn(shard.primary().server())) {
+                throw wrongLogin;
+            }
             return shard.primary().awaitMajority();
         } catch (MongoException e) {
-            if (ServerErrors.isRefusedLogin(e) || ServerErrors.isUnauthorized(e)) {
-                throw new Refused(shard.name() + " refuses this login; put the agents' login in --cluster");
+            if (ServerErrors.isRefusedLogin(e)) {
+                throw wrongLogin;
             }
             throw new Refused(shard.name() + " cannot commit a write either; a rebuild needs every shard");
         }
