@@ -42,6 +42,13 @@ A router may have seen that commit, so every chunk's major version is raised by 
 `ConfigRebuildIT` has logins. Its lost seconds hold a migration, a split, two new sharded collections, a new database, a rename and two drops, and the group dies just after it has committed another migration.
 The command is killed once. It has passed on MongoDB 7.0, 8.0 and 8.3. `RoutingMendTest` has the refusals.
 
+With the keys deleted from the store, on 8.0, a client that alternated between two routers had no error in 40 writes until one router restarted. Then 19 of 40 failed with `KeyNotFound`, and none once both had restarted.
+The same trial saw a config shard and a copy of the store refused.
+
+`scripts/check --opening hourly,rebuild_config,auto` loses three members under transactions and migrations, kills a shard's primary meanwhile, and kills the command once. It has run twice, on seed 1 with 8.0 and no logins.
+No write was lost, no shard was copied, and the history was exact. **Both runs broke `COMPLETES` in the next step:** that restore had not ended after 6 minutes of random faults, at a load average of 200 to 300 on 32 cores.
+Its holders kept timing out and being replaced. My guess was the new group's default election timeout, so the step now puts the old settings back, but the second run failed alike. It has not run on a quiet machine.
+
 ## Time
 
 `scripts/test --only ConfigRebuildBenchmark` has 300,000 ranges on two shards, with logins, MongoDB 8.0 and one member in each group. A range moves in the lost seconds, so all ranges come from a shard.

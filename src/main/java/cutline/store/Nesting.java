@@ -11,7 +11,7 @@ public final class Nesting {
     private static final Pattern TAKEN =
             Pattern.compile("(\\.cutline|ancestry|clocks|copy/(fence|publications|read-back)"
                     + "|deferred-indexes|encryption|encryption-key-[^/]*|erased|excluded|groups|id|kept|ledger|outcomes|owner"
-                    + "|probe|retain|sealing|settings|spares|ttl-pauses|withdrawn)(/.*)?");
+                    + "|probe|retain|sealing|settings|signing-keys|spares|ttl-pauses|withdrawn)(/.*)?");
 
     private Nesting() {}
 
