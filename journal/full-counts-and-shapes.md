@@ -29,7 +29,7 @@ In a second, the agents were killed at 98% of the documents, and one index's fil
 | Memory | The build's resident size stayed at 4.4 GB, and the agent's under 0.7 |
 | Disk | The spill file of 16 GB stays whole until its index is merged, so 26 GB of files need 42. The plan said 85 GB, as it [took updates for documents](bugs/updates-counted-as-documents.md) where folding is dear |
 | The disk check | It counted spill files for the index on `_id`, which needs none. By arithmetic that was a quarter of its answer here. Fixed before the run |
-| The plan's count | 608 million, which is 19% short. Not changed: it rests on three stretches of keys. Stores of 2 to 4 million documents, cut into as many runs, erred by 3 to 5%, so the cause is not known |
+| The plan's count | 608 million, which is 19% short. Not changed: it rests on three stretches of keys. A store of 12 million documents in runs of 512 KB erred by -2% to +20% at twelve times. Scaling by the whole versions alone should be steadier than by all bytes, and needs indexes that the plan's budget does not allow |
 | Progress | It said "4s left" when the documents were written, and the merge then took over a minute. The time left now counts the merge |
 
 ## The plan for 48 such shards
