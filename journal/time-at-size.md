@@ -160,7 +160,62 @@ With the store on another machine, which sent 180 MB/s in all, 16 GB took 77 s s
 **The question, written before any machine was borrowed.** The shared download won on three shards and lost on 48, where some group always has a bad member. Does building once hold on 48 shards of 27 GB, with default settings?
 Does the last member end within 1.15 times the median, with none left behind? What do 147 agents, their records and their bulletins cost the config group, and does anything grow with the number of shards? Only 48 shards can say.
 
+### The first two runs
+
+The machines were of the same kind as above, and so was the store: 1.31 TB that take 586 GB. The command ran on two cores. Each run had no option but `--from`, `--time` and `--yes`, and a port for sharing. Each was made once.
+
+| Seconds from the command | de612f54 | 1d252d5a, with trials of not pulling |
+|---|---|---|
+| The command | **315** | **294** |
+| Against the first table's limit of 85 s | 3.7 | 3.5 |
+| The order is placed | 17 | 10 |
+| Build begins: half, 90%, last | 26, 27, 28 | 20, 24, 29 |
+| Files built: half, 90%, last of those awaited | 212, 240, 304 | 216, 255, 284 |
+| From the last group to the end | 10 | 10 |
+| Members left behind | 1 | 1 |
+| GB that the store sent, and requests for each | 649, 592 | 775, 577, with the base's first reads |
+| The forecast, from the order | 307 for 298 | 166 and then 478, for 284 |
+
+| Members' time up to the 90%, by the hosts' counters | de612f54 | 1d252d5a |
+|---|---|---|
+| Computing in the build | 38% | 37% |
+| Other computing in the agent and `mongod` | 8% | 9% |
+| Sending and receiving, with the kernel's disk work | 24% | 23% |
+| Taken by the host | 12% | 13% |
+| Waiting for the disk | 1% | 1% |
+| Idle before the build, or for the last shards | 17% | 17% |
+
+After the first run, 143 members matched the generator. The one that was left behind had not ended when its agent was stopped for that check.
+
+**Why the last were last.** They were slower machines, and none was idle. While they built, the median group wrote 97 MB/s on each member and the last group 62, with the same shares of processor time.
+Two of the three slowest lost a quarter to a third to their hosts. A slow member did hand most of its stretches to its peers: in the second run the last built 22 of 121. What it cannot hand over is receiving 15.6 GB through the tunnel, and merging its indexes.
+
+**What only 48 shards showed.**
+
+1. The median member ends a tenth sooner than with 58da9248, but the restore does not, because some group has three slow machines. Three shards had hidden that.
+2. Finished peers stopped serving a slow member, which then built alone for three more minutes.
+3. The start grows with the number of shards: 28 s, against 9 for three.
+4. A holder's agent used 8 to 12% of its machine throughout, where the others used 3 or 4.
+5. One member of each group made 4,600 requests, and the others 2,000.
+6. Builds fetched at a fifth of their rate for the first 20 s.
+7. In the second run every member tried twice not to pull, for 13 s in all, and it never paid.
+
 ## One lost shard
 
 **The question, written before any machine was borrowed.** `rebuild --shard` has run on 2 GB. Does a shard of 27 GB come back on separate machines with default memory, within 1.2 times its restore by files, while another shard takes writes?
 Two shards answer that.
+
+The machines were as above, at aa2e09bf, with default settings. The shards held 27.3 and 6.8 GB. After a restore by files and a full backup, the larger one's three members lost their disks. Each figure is from one run.
+
+| | Restore by files | Rebuild |
+|---|---|---|
+| The command, seconds | 173 | **157** |
+| Builds begin and end, from the order | 4.6, 167 | 5.3, 150 |
+| `explain`'s limit | 57 | 56 |
+
+The rebuild read a full backup with no layers, where the restore read 68, so it had a little less to do. All three members then matched the generator.
+Four clients made 36,755 majority writes to the other shard meanwhile. None failed or was lost, and the slowest took 463 ms. The restorable window had a gap of 37 s, from the loss until the rebuild began.
+
+## 48 shards after those fixes
+
+**The question, written before any machine was borrowed.** Do the fixes for what 48 shards showed hold there? And how does 58da9248 fare on the very same machines, as a cluster's slowest machines decide its time?
