@@ -39,6 +39,8 @@ One member with 1.2 GB and its agent were pinned to four cores, beside 2,500 maj
 
 The paced copies stayed within 1.2 times the usual, and left the least rate. But the usual itself varied by more than twice, so this does not show that the aim is met. That takes the first measurement again, on a quiet machine.
 
+With no clients, at a load of about 190, the old behaviour copied 99 and 116 MB/s and the new one 98 and 103.
+
 ## What it does not do
 
 It does not see readers. It never goes below 20 MB/s, where a shard of 750 GB takes ten hours. It paces only reading, so the sorted stripes of a collection with random ids are still compressed in bursts. The comparison after a full backup is not paced.

@@ -99,6 +99,6 @@ class ClientPaceTest {
 
     private static long bucketOf(long micros) {
         long power = Long.highestOneBit(micros);
-        return micros < 2048 ? power : micros & (power | power / 2);
+        return micros < 2048 ? power : micros & (power | (power / 2));
     }
 }

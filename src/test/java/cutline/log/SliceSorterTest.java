@@ -15,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SliceSorterTest {
+    private static final List<Version.Kind> KINDS = List.of(Version.Kind.values());
+
     @ParameterizedTest
     @CsvSource({"1, 100000000", "2, 100000000", "3, 300000", "4, 300000"})
     void itGivesWhatAPlainSorterDoes(int seed, long memoryBytes) {
@@ -30,7 +32,7 @@ class SliceSorterTest {
                         Key.of(Runs.collection(random.nextInt(3)), id),
                         ClusterTime.of(random.nextBoolean() ? 100 : 3_000_000_000L, random.nextInt(20)),
                         random.nextInt(2) * Version.REPLAYABLE + i,
-                        Version.Kind.values()[random.nextInt(Version.Kind.values().length)],
+                        KINDS.get(random.nextInt(KINDS.size())),
                         body);
                 for (int copies = random.nextInt(20) == 0 ? 2 : 1; copies > 0; copies--) {
                     packed.add(version);
