@@ -83,7 +83,8 @@ public final class RecentBatches {
         if (copy != null) {
             copy.users++;
             if (--copy.takersLeft == 0) {
-                drop(copies.remove(batch));
+                copies.remove(batch);
+                drop(copy);
             }
         }
         return copy;

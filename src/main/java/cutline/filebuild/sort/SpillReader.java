@@ -94,8 +94,8 @@ final class SpillReader {
         if ((all & ANY_HAS_MORE) == 0) {
             shared = (byte) all;
             keyLength = shared + (byte) (all >> Byte.SIZE);
-            idLength = (byte) (all >> 2 * Byte.SIZE);
-            valueLength = all >> 3 * Byte.SIZE;
+            idLength = (byte) (all >> (2 * Byte.SIZE));
+            valueLength = all >> (3 * Byte.SIZE);
             entryEnd += Integer.BYTES;
         } else {
             shared = readVarint();
