@@ -170,6 +170,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Stretches](stretches.md) | How can any member build any part of a shard? |
 | [The way between members](between-members.md) | How do builds find and trust each other with no secret, and what does it cost? |
 | [Building once](build-once.md) | How do members divide a build without waiting for each other? |
+| [Processor time](processor-time.md) | Where does a sharing member's processor time go, and what lessens it? |
 | [Checking one build](checking-one-build.md) | What takes the place of three builds that agree? |
 | [One read of the files](one-read-of-the-files.md) | How much must be read back before the switch? |
 | [The build at size](build-at-size.md) | Why did it stop scaling, and what bounds it now? |

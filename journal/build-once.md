@@ -87,6 +87,23 @@ Each commit generated its own store, and fd5cfcf6 packs a base harder. So the ta
 
 The host's other tenants disturbed the first and third rounds, and 58da9248 more. Its slope of 990 comes from a slow run of 2 GB. The second round was quiet for both, and gives a ratio of 1.48, where the medians give 1.53.
 
+### With less processor time
+
+The same commands and kind of machine, after [the changes to compilers, heap and sort](processor-time.md). Again the commits took turns, each run had new data, and every member's documents matched.
+
+| | 58da9248 | 06bbc7c9 |
+|---|---|---|
+| 2 GB, seconds | 13.3, 14.6, 14.6 | 8.3, 7.9, 8.7 |
+| Of those, in the build | 6.7, 7.7, 8.0 | 3.5, 3.5, 3.5 |
+| 14 GB, seconds | 33.7, 25.5, 25.4 | 16.2, 16.9, 17.8 |
+| Slope of each round, MB/s | 590, 1,100, 1,110 | 1,520, 1,330, 1,320 |
+| **Slope between the medians, MB/s** | 1,100 | **1,400** |
+| core-s a member, 2 GB | 43, 46, 47 | 25, 24, 25 |
+| core-s a member, 14 GB | 188, 155, 147 | 84, 88, 91 |
+| core-s that the machine waited for its host, in the whole round | 215, 99, 89 | 7, 3, 144 |
+
+The machine waited for its host in every round of 58da9248. Its runs of 2 GB took a third longer than the quiet ones above, which flatters its slope and our gain at that size. Against fd5cfcf6 above, **2 GB is no faster.**
+
 ## On separate machines
 
 The machines of [time-at-size.md](time-at-size.md), whose network is a tunnel on the same cores. These runs are of bc63e6b7 and, with eight cores, of 4598eddc. Neither has the compressed runs or the trial. [Later runs](time-at-size.md#three-shards-that-build-once) have both, and show no gain from them that stands out of the noise.
@@ -154,6 +171,7 @@ It runs at most once for each hourly layer, and fewer samples would misjudge mix
 - **It loses by a fifth where the store costs nothing and the links cost processor time.** In the last row each member gave about 2.5 cores to the tunnel, and read 110 to 210 MB/s from its disk to serve peers that lagged. Its build still used 104 to 109 core-s, against 112 to 140.
   That was before the trial counted processor time. It needs 6 s of evidence, so it can do little for a build of 20 s.
 - **Behind very slow links a small build loses a fifth.** It still compiles the code that pulls and serves, and starts more readers. A closed port costs 3%.
-- **The goal of 1.6 GB/s on three members of eight cores was missed by 31%,** with 1.10. That is 1.5 times the slope of 58da9248, and the goal was twice.
-  Between the medians a member's processor time grows by 6.7 core-s a GB, against 10.8. Eight cores allow 1.2 GB/s at that cost, and the goal needs 5.0 or less.
+- **The goal of 1.6 GB/s on three members of eight cores was missed by an eighth,** with 1.40.
+  Between the medians a member's processor time grows by 5.3 core-s a GB, and the goal needs 5.0 or less. [What is left is spread thin](processor-time.md#where-it-went).
+- **2 GB takes 8.3 s, and the goal is about 6.2.** The build is 3.5 s of that, and 4.8 pass before and after it.
 - Each member still merges every index. With 15 indexes, merging once took 11.4 core-s a GB against 13.6 in the prototype, and sent a fifth more.

@@ -96,7 +96,8 @@ final class SpillWriter {
 
     private void putLengths(int shared, int rest, int id, int value) {
         if ((shared | rest | id | value) < MORE) {
-            PackedEntry.putInt(out, used, shared | rest << Byte.SIZE | id << (2 * Byte.SIZE) | value << (3 * Byte.SIZE));
+            PackedEntry.putInt(
+                    out, used, shared | rest << Byte.SIZE | id << (2 * Byte.SIZE) | value << (3 * Byte.SIZE));
             used += Integer.BYTES;
             return;
         }
