@@ -47,7 +47,7 @@ The same trial saw a config shard and a copy of the store refused.
 
 `scripts/check --opening hourly,rebuild_config,auto` loses three members under transactions and migrations, kills a shard's primary meanwhile, and kills the command once. It has run twice, on seed 1 with 8.0 and no logins.
 No write was lost, no shard was copied, and the history was exact. **Both runs broke `COMPLETES` in the next step:** that restore had not ended after 6 minutes of random faults, at a load average of 200 to 300 on 32 cores.
-Its holders kept timing out and being replaced. My guess was the new group's default election timeout, so the step now puts the old settings back, but the second run failed alike. It has not run on a quiet machine.
+Its holders kept timing out and being replaced. My guess was the new group's default election timeout, so the step now puts the old settings back, but the second run failed alike. So did a control with a backup in place of the rebuild, at the same load, so the rebuild is not the cause. None has run on a quiet machine.
 
 ## Time
 
