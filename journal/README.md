@@ -196,6 +196,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Excluded collections](excluded-collections.md) | How do renames and changes of the list never give half a collection? |
 | [Safe defaults](safe-defaults.md) | Which slips cost the history, or gave away documents? |
 | [Logins and TLS](security.md) | How do the URIs that work in `mongosh` work here? |
+| [Locking kept backups](locking-kept-backups.md) | How is a backup locked for years, and the log only for days? |
 | [Opening the past](open.md) | How do all shards fit into one server, for ordinary clients? |
 | [A drill on one machine](drill.md) | How is a backup proved without a second cluster? |
 | [The self-check](self-check.md) | How do agents find wrong history without false alarms? |

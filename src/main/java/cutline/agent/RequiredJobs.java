@@ -13,6 +13,7 @@ import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.ClusterErasures;
 import cutline.control.ControlSnapshot;
+import cutline.control.KeptLocks;
 import cutline.control.Lease;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
@@ -59,6 +60,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                     Stream.of(
                             BackupRules.PROTECTION_FEATURE,
                             Hold.FEATURE,
+                            KeptLocks.FEATURE,
                             HostWork.FEATURE,
                             AgentInfo.STORE_IDENTITY,
                             AgentInfo.MANY_COLLECTIONS,

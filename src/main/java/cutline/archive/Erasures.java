@@ -85,7 +85,8 @@ public final class Erasures {
         return kept.backups().stream().map(KeptBackup::time).reduce(floor, ClusterTime::min);
     }
 
-    private static ClusterTime lastTimeOf(String key) {
+    /** The last time to which the erasure with that key applies. */
+    public static ClusterTime lastTimeOf(String key) {
         return new ClusterTime(HexFormat.fromHexDigitsToLong(key, FOLDER.length(), FOLDER.length() + TIME_DIGITS));
     }
 }

@@ -10,10 +10,13 @@ import cutline.store.Stores;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,7 @@ public final class Sequence<T> {
     private static final Logger LOG = LoggerFactory.getLogger(Sequence.class);
     private static final long KEY_OF_FIRST = 999_999_999_999L;
     private static final int DIGITS = 12;
+    private static final Pattern TOP_LEVEL = Pattern.compile("[^/]+/\\d{12}");
 
     private final ObjectStore store;
     private final String prefix;
@@ -45,6 +49,21 @@ public final class Sequence<T> {
         this.prefix = folder + "/";
         this.form = form;
         this.keepsSpares = keepsSpares;
+    }
+
+    /** The last key of each top-level sequence, by its folder with the slash. They are found by their form, with one request for each folder. */
+    public static SortedMap<String, String> newestInEachFolder(ObjectStore store) {
+        SortedMap<String, String> newest = new TreeMap<>();
+        List<ObjectStore.Listed> next = store.list("", 1);
+        while (!next.isEmpty()) {
+            String key = next.getFirst().key();
+            String folder = key.substring(0, key.indexOf('/') + 1);
+            if (TOP_LEVEL.matcher(key).matches()) {
+                newest.put(folder, key);
+            }
+            next = store.listAfter("", folder.isEmpty() || key.compareTo(folder + "~") > 0 ? key : folder + "~", 1);
+        }
+        return newest;
     }
 
     public Optional<Numbered<T>> last() {

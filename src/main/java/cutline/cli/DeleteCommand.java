@@ -9,6 +9,7 @@ import cutline.base.Units;
 import cutline.cli.input.Times;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.control.KeptLocks;
 import cutline.mongo.Cluster;
 import cutline.owner.DoneBackups;
 import cutline.retention.Deletion;
@@ -64,6 +65,7 @@ final class DeleteCommand implements Runnable {
                     .or(() -> view.kept().backup(id).map(KeptBackup::outcome))
                     .flatMap(Outcome::heldUntil)
                     .ifPresent(until -> output.note("Backup " + id + " was to be kept until " + until + "."));
+            noteLock();
             Deletion deletion = new Deletion(archive, id);
             if (dryRun || !yes) {
                 Deletion.Plan plan = deletion.plan(archive.contents());
@@ -79,6 +81,16 @@ final class DeleteCommand implements Runnable {
             store.post("delete", "deleted backup " + deletion.id() + ", giving up " + describe(plan.givenUp()));
             Effect done = effect(plan, Removal.ofBackup(archive, deletion.id()));
             output.result(json(done), text("Deleted", done));
+        }
+    }
+
+    private void noteLock() {
+        if (store.from().isEmpty()) {
+            StoreAddress own = store.address();
+            store.cluster()
+                    .read(cluster -> KeptLocks.of(cluster.control(), own).on(id))
+                    .ifPresent(lock -> output.note("It is locked until " + lock.until()
+                            + ". The bucket holds its bytes, and charges for them, until then."));
         }
     }
 

@@ -23,6 +23,7 @@ import cutline.compaction.ErasureDeadline;
 import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.EarlierStores;
+import cutline.control.KeptLocks;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Result;
@@ -140,11 +141,15 @@ final class ForgetCommand implements Runnable {
         List<LatePart> lateBefore = lateParts(archive);
         Chosen chosen = chooseDespiteDamage(archive, afresh -> choose(cluster, afresh, documents, through));
         Settings settings = cluster.control().requireSettings();
-        Instant deleted = ErasureDeadline.after(
+        Instant expired = ErasureDeadline.after(
                 through,
                 settings,
                 archive.keptBackups().read(),
                 archive.contents().backups());
+        Instant deleted = KeptLocks.of(cluster.control(), settings.store())
+                .lastUpTo(through)
+                .filter(expired::isBefore)
+                .orElse(expired);
         Optional<Instant> gone =
                 Stores.protection(settings.store()).keepsDeletedFor().map(deleted::plus);
         String what = Units.count(documents.size(), "document") + " of " + chosen.name();

@@ -27,11 +27,27 @@ final class GoalOptions {
     @Nullable
     String checkEvery;
 
+    @Option(
+            names = "--lock",
+            paramLabel = "kept|off",
+            description = "Lock each kept backup in an S3 bucket with Object Lock, until it expires. Default: off.")
+    @Nullable
+    String lock;
+
     /** Throws {@link WrongUsage} for what cannot be read. */
     Goals applyTo(Goals goals) {
         return new Goals(
                 objective == null ? goals.recovery() : parse("--objective", objective, "off"),
-                checkEvery == null ? goals.checkEvery() : parse("--check-every", checkEvery, "auto"));
+                checkEvery == null ? goals.checkEvery() : parse("--check-every", checkEvery, "auto"),
+                lock == null ? goals.lockKept() : parseLock(lock));
+    }
+
+    private static @Nullable Boolean parseLock(String typed) {
+        return switch (Ascii.toLowerCase(typed.strip())) {
+            case "kept" -> true;
+            case "off" -> null;
+            default -> throw new WrongUsage("--lock takes kept or off, not '" + typed + "'");
+        };
     }
 
     private static @Nullable Duration parse(String option, String typed, String none) {

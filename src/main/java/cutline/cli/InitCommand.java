@@ -13,6 +13,7 @@ import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.Control;
 import cutline.control.Goals;
+import cutline.control.KeptLocks;
 import cutline.control.LiveAgents;
 import cutline.control.MoveLock;
 import cutline.control.Operation;
@@ -32,6 +33,7 @@ import cutline.owner.StoreOwnership;
 import cutline.restore.fence.Hosts;
 import cutline.store.KeyFile;
 import cutline.store.Nesting;
+import cutline.store.ObjectLocks;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
@@ -65,6 +67,9 @@ import picocli.CommandLine.Option;
 final class InitCommand implements Runnable {
     private static final Duration USUAL_RETENTION = Duration.ofDays(7);
     private static final Duration LONGEST_RETENTION = Duration.ofDays(3660);
+    private static final String LOCKS_LAST =
+            "Each kept backup will be locked in the bucket until it expires. Nothing can shorten"
+                    + " that or free its space sooner: not 'delete', not 'forget', and not a shorter --keep-*.";
 
     @Option(names = "--store", paramLabel = "URL", description = "Where the backups go: " + StoreOption.URL_HELP)
     @Nullable
@@ -100,7 +105,7 @@ final class InitCommand implements Runnable {
 
     @Option(
             names = {"-y", "--yes"},
-            description = "Do not ask before shortening --retain or --keep-*.")
+            description = "Do not ask before shortening --retain or --keep-*, or locking.")
     boolean yes;
 
     @Option(
@@ -238,15 +243,19 @@ final class InitCommand implements Runnable {
         RetentionChange retention = RetentionChange.of(
                 history, old, move.stays(), Objects.requireNonNullElse(retain, settings.agreedRetention()), now);
         KeepChange keeping = new KeepChange(history.kept(), !isEmpty, rules.keep(), now);
-        confirm(retention, keeping);
+        Goals wantedGoals = goals.applyTo(move.oldGoals());
+        boolean beginsToLock =
+                wantedGoals.locksKept() && (isNew || !move.oldGoals().locksKept());
+        if (beginsToLock) {
+            try (ObjectLocks locks = Stores.locks(store)) {
+                locks.requireWorking();
+            }
+            LiveAgents.of(control).requireSupport(KeptLocks.FEATURE);
+        }
+        confirm(retention, keeping, beginsToLock ? LOCKS_LAST : "");
 
         StoreMove.Wanted wanted = new StoreMove.Wanted(
-                retention.applyTo(settings),
-                rules,
-                exclusions.areGiven(),
-                goals.applyTo(move.oldGoals()),
-                keeping::applyTo,
-                now);
+                retention.applyTo(settings), rules, exclusions.areGiven(), wantedGoals, keeping::applyTo, now);
         Runnable claim = () -> {
             claim(new StoreOwnership(connected, store, archive));
             if (isNew || takeOver) {
@@ -367,9 +376,10 @@ final class InitCommand implements Runnable {
                 old.shortening());
     }
 
-    private void confirm(RetentionChange retention, KeepChange keeping) {
+    private void confirm(RetentionChange retention, KeepChange keeping, String locking) {
         String plan = ((retention.needsConsent() ? retention.plan() + "\n" : "")
-                        + (keeping.needsConsent() ? keeping.plan() : ""))
+                        + (keeping.needsConsent() ? keeping.plan() + "\n" : "")
+                        + locking)
                 .strip();
         if (!plan.isEmpty() && yes) {
             output.note(plan);

@@ -48,6 +48,9 @@ record SavedSettings(Goals goals, Settings settings, BackupRules rules, KeptList
                                     : " (from " + later.from() + ": "
                                             + later.policy().describe() + ")"));
         }
+        if (goals.locksKept()) {
+            details.put("Locks", "each kept backup, until it expires");
+        }
         if (goals.recovery() != null) {
             details.put("Objective", Units.span(goals.recovery()));
         }
@@ -94,6 +97,7 @@ record SavedSettings(Goals goals, Settings settings, BackupRules rules, KeptList
                 "keepDailySeconds", policy.daily().toSeconds(),
                 "keepWeeklySeconds", policy.weekly().toSeconds(),
                 "keepMonthlySeconds", policy.monthly().toSeconds(),
+                "lock", goals.locksKept() ? "kept" : "off",
                 "fullSchedule", rules.fullCopy() == null ? "auto" : rules.fullCopy().schedule(),
                 "maxRate", rules.bytesPerSecond() == 0 ? null : rules.bytesPerSecond(),
                 "preferTags", tags,

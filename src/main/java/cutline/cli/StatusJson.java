@@ -11,6 +11,7 @@ import cutline.control.CopyReport;
 import cutline.control.Drills;
 import cutline.control.FailedAttempts;
 import cutline.control.Holder;
+import cutline.control.KeptLocks;
 import cutline.control.Lease;
 import cutline.control.Operation;
 import cutline.control.RecoveryEstimate;
@@ -47,6 +48,7 @@ final class StatusJson {
                 "operation", status.running() == null ? null : operation(status.running(), status.at()),
                 "standby", status.standby() == null ? null : StandbyReport.json(status.standby()),
                 "recovery", recovery(status.objectives()),
+                "locks", status.objectives().locks().locks().stream().filter(KeptLocks.Lock::whole).map(StatusJson::lock).toList(),
                 "drills", status.proofs().drills().stream().map(StatusJson::drill).toList(),
                 "attention", attention.findings().stream().map(StatusJson::finding).toList(),
                 "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),
@@ -121,6 +123,10 @@ final class StatusJson {
                         .isEmpty())
                 .map(StatusJson::backup);
         return Stream.concat(kept, others).toList();
+    }
+
+    private static BsonDocument lock(KeptLocks.Lock lock) {
+        return Json.object("backup", lock.backup(), "until", lock.until());
     }
 
     private static BsonDocument recovery(Objectives objectives) {

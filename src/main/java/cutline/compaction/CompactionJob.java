@@ -16,6 +16,7 @@ import cutline.job.Job;
 import cutline.job.ReportingStore;
 import cutline.owner.DoneBackups;
 import cutline.owner.StoredRetention;
+import cutline.retention.KeptLocking;
 import cutline.retention.Retention;
 import cutline.selfcheck.SelfCheck;
 import cutline.store.StoreUnavailable;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -86,13 +88,14 @@ public final class CompactionJob implements Job {
                 newBaseWriter);
         KeptBaseWriter kept =
                 new KeptBaseWriter(reporting, context.group(), heldLease::progressed, PIECE_BYTES, PIECES_AT_ONCE);
+        Consumer<String> audit = event -> context.control()
+                .cappedTables()
+                .audit("retention", context.member().host(), event, null);
         Retention retention = new Retention(
                 reporting,
                 context.group(),
                 heldLease::pause,
-                event -> context.control()
-                        .cappedTables()
-                        .audit("retention", context.member().host(), event, null),
+                audit,
                 new DoneBackups(context.control(), initial.store(), reporting)::compareIfInUse);
         SelfCheck check = new SelfCheck(context, initial.store(), heldLease, this::retain);
         SeamJudge seams = new SeamJudge(reporting, context.group(), writer);
@@ -113,6 +116,12 @@ public final class CompactionJob implements Job {
                         check,
                         List.of(new Duty("remove old objects", () -> retain(retention, check))),
                         () -> tiers().grace())));
+        if (context.group().leads()) {
+            KeptLocking locking = new KeptLocking(
+                    context.control(), initial.store(), reporting, context.clock(), heldLease::progressed, audit);
+            List<Duty> locks = List.of(new Duty("lock the kept backups", () -> lock(locking)));
+            loops.add(() -> repeat(heldLease, check, locks, () -> tiers().medium()));
+        }
         loops.addAll(check.loops());
         Parallel.forEach(loops.size(), loops, Runnable::run);
     }
@@ -126,6 +135,16 @@ public final class CompactionJob implements Job {
         heldLease.report(
                 bases.importProgress().bytesDone(), bases.importProgress().bytesTotal());
         return wrote;
+    }
+
+    /** Credentials that may not lock must not end the attempt, and so the merging. */
+    private static boolean lock(KeptLocking locking) {
+        try {
+            locking.lockAll();
+            return false;
+        } catch (StoreUnavailable refused) {
+            throw new Failure(String.valueOf(refused.getMessage()), refused);
+        }
     }
 
     /** A store that refuses deletes must not end the attempt: a successor would wait out a new grace period. */

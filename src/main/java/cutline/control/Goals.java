@@ -8,9 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recovery how long mending the loss of the whole cluster may take; null for no objective
  * @param checkEvery within how long the self-check reads every byte; null leaves that to it
+ * @param lockKept true if the agents are to lock each kept backup in the bucket until it expires
  */
-public record Goals(@Nullable Duration recovery, @Nullable Duration checkEvery) {
-    public static final Goals NONE = new Goals(null, null);
+public record Goals(
+        @Nullable Duration recovery,
+        @Nullable Duration checkEvery,
+        @Nullable Boolean lockKept) {
+    public static final Goals NONE = new Goals(null, null, null);
+
+    public boolean locksKept() {
+        return Boolean.TRUE.equals(lockKept);
+    }
 
     public static Goals of(Control control) {
         return rows(control).value(Rows.ONLY).orElse(NONE);

@@ -23,6 +23,7 @@ import org.bson.BsonString;
  */
 public record RowCopies(ObjectStore store, String folder, List<String> rows) {
     public static final String TTL_FOLDER = "ttl-pauses/";
+    public static final String DEFERRALS_FOLDER = "deferred-indexes/";
     public static final String RUNNING_PAUSES = "restore/paused-ttl/";
     public static final String ENDED_PAUSES = "restore/ended-ttl-pause/";
     public static final String DEFERRALS = "restore/deferred-indexes/";
@@ -40,7 +41,7 @@ public record RowCopies(ObjectStore store, String folder, List<String> rows) {
     }
 
     public static RowCopies ofDeferrals(ObjectStore store) {
-        return new RowCopies(store, "deferred-indexes/", List.of(DEFERRALS));
+        return new RowCopies(store, DEFERRALS_FOLDER, List.of(DEFERRALS));
     }
 
     public static List<RowCopies> allIn(ObjectStore store) {

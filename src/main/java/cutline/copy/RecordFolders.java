@@ -4,13 +4,10 @@ import cutline.archive.Archive;
 import cutline.chain.Sequence;
 import cutline.copy.Documents.Document;
 import cutline.store.ObjectStore;
-import cutline.store.ObjectStore.Listed;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /**
  * The newest version in each of a store's top-level {@link Sequence}s, such as the ledger and the withdrawals. They are found
@@ -21,21 +18,8 @@ import java.util.regex.Pattern;
 record RecordFolders(SortedMap<String, String> newest) {
     private static final String LEDGER = Archive.LEDGER + "/";
 
-    private static final Pattern VERSION = Pattern.compile("[^/]+/\\d{12}");
-
-    /** One request for each top-level folder. */
     static RecordFolders of(ObjectStore store) {
-        SortedMap<String, String> newest = new TreeMap<>();
-        List<Listed> next = store.list("", 1);
-        while (!next.isEmpty()) {
-            String key = next.getFirst().key();
-            String folder = folderOf(key);
-            if (VERSION.matcher(key).matches()) {
-                newest.put(folder, key);
-            }
-            next = store.listAfter("", folder.isEmpty() || key.compareTo(folder + "~") > 0 ? key : folder + "~", 1);
-        }
-        return new RecordFolders(newest);
+        return new RecordFolders(Sequence.newestInEachFolder(store));
     }
 
     Optional<String> ledger() {

@@ -344,6 +344,18 @@ public final class Attention {
                 .ifPresent(backup -> findings.add(warning(
                         "Backup " + backup.id() + " is to be kept and is not written yet, so no later history expires.",
                         "'cutline events compaction' says why.")));
+        List<String> unlocked = kept.written().stream()
+                .filter(backup -> status.objectives().goals().locksKept()
+                        && backup.time().instant().plus(allowed).isBefore(status.at())
+                        && kept.expiryOf(backup).isAfter(status.at())
+                        && !status.objectives().locks().covers(backup.id(), kept.expiryOf(backup)))
+                .map(KeptBackup::id)
+                .toList();
+        if (!unlocked.isEmpty()) {
+            findings.add(warning(
+                    "Kept backups are not locked until they expire yet: " + some(unlocked) + ".",
+                    "If that lasts, 'cutline events compaction' says why."));
+        }
         List<String> withdrawn = kept.written().stream()
                 .filter(backup -> status.checks().withdrawn().stream()
                         .anyMatch(each -> !each.isForDamage() && each.contains(backup.time())))

@@ -133,8 +133,10 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
             return List.of(good("Not checked for " + address.scheme() + " stores: what protects the backups from"
                     + " a thief, or from a rule that deletes old files. See docs/store-kinds.md."));
         }
-        Duration history =
-                BucketFindings.historyOf(settings.retain(), status.rules().keep(), status.stored(), status.at());
+        // The agents lock what is kept for longer.
+        Duration history = status.objectives().goals().locksKept()
+                ? settings.retain()
+                : BucketFindings.historyOf(settings.retain(), status.rules().keep(), status.stored(), status.at());
         try {
             return new BucketFindings(Stores.protection(address), () -> Stores.mayDeleteVersions(address), history)
                     .findings();

@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.base.Units;
 import cutline.control.Control;
 import cutline.control.Goals;
+import cutline.control.KeptLocks;
 import cutline.control.RecoveryEstimate;
 import cutline.control.Rows;
 import cutline.restore.preview.RecoveryForecast;
@@ -16,21 +17,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recovery null without an objective for it, or before the first backup
  */
-public record Objectives(Goals goals, @Nullable RecoveryEstimate recovery) {
-    public static final Objectives NONE = new Objectives(Goals.NONE, null);
+public record Objectives(Goals goals, @Nullable RecoveryEstimate recovery, KeptLocks locks) {
+    public static final Objectives NONE = new Objectives(Goals.NONE, null, KeptLocks.NONE);
 
     /** If {@code probe} gets no new estimate from {@code archive} in its time, the last one stands. */
     static Objectives of(Control control, Optional<Archive> archive, Probe<Optional<RecoveryEstimate>> probe) {
         Goals goals = Goals.of(control);
+        KeptLocks locks = goals.locksKept()
+                ? KeptLocks.of(control, control.requireSettings().store())
+                : KeptLocks.NONE;
         if (goals.recovery() == null) {
-            return new Objectives(goals, null);
+            return new Objectives(goals, null, locks);
         }
         return new Objectives(
                 goals,
                 archive.flatMap(own -> probe.ask(new RecoveryForecast(control, own)::current)
                                 .join())
                         .orElseGet(() -> RecoveryEstimate.rows(control).value(Rows.ONLY))
-                        .orElse(null));
+                        .orElse(null),
+                locks);
     }
 
     Optional<Finding> finding() {

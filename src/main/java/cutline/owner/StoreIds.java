@@ -12,7 +12,7 @@ import java.util.UUID;
  * damaged, and {@code copy} leaves it behind. The cluster notes which id it has met at each address.
  */
 public final class StoreIds {
-    private static final String FOLDER = "id/";
+    public static final String FOLDER = "id/";
 
     private final Rows<Met> rows;
 

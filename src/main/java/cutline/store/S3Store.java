@@ -174,6 +174,11 @@ final class S3Store implements ObjectStore {
                 .filter(server -> address.endpoint() == null && !StoreAddress.isAmazons(server));
     }
 
+    /** Closing it closes this. */
+    ObjectLocks locks() {
+        return new ObjectLocks(this, client, address);
+    }
+
     BucketSurvey survey() {
         return new BucketSurvey(client, address);
     }

@@ -134,6 +134,14 @@ public final class Stores {
         }
     }
 
+    /** Refuses any store that is not on S3. */
+    public static ObjectLocks locks(StoreAddress address) {
+        if (address.scheme() != Scheme.S3) {
+            throw new Refused(address.describe() + " cannot lock objects, as that takes an S3 bucket with Object Lock");
+        }
+        return connect(address, StoreProfile.read(address.profile())).locks();
+    }
+
     /** Whether this process's credentials could remove old versions from the store's bucket, which has versioning. */
     public static boolean mayDeleteVersions(StoreAddress address) {
         try (S3Store bucket = connect(address, StoreProfile.read(address.profile()))) {

@@ -1,0 +1,179 @@
+package cutline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import com.mongodb.client.MongoCollection;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** {@code init --lock kept}, in a MinIO bucket that has Object Lock and no default retention. */
+class LockedBackupIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String BUCKET = "backups";
+    private static final String STORE = "s3://backups/prod";
+    private static final Duration PATIENCE = Duration.ofMinutes(4);
+
+    private static LocalMinio minio;
+    private static Sandbox sandbox;
+    private static Cli cli;
+
+    @BeforeAll
+    static void start() {
+        minio = LAB.closing(new LocalMinio(LAB.newFolder()));
+        try (S3Client s3 = minio.client(LocalMinio.ADMINISTRATOR)) {
+            s3.createBucket(bucket -> bucket.bucket(BUCKET).objectLockEnabledForBucket(true));
+            s3.createBucket(bucket -> bucket.bucket("versioned"));
+            s3.putBucketVersioning(
+                    bucket -> bucket.bucket("versioned").versioningConfiguration(to -> to.status("Enabled")));
+        }
+        Path key = LAB.newFolder().resolve("key.json");
+        new KeyFile(key).create();
+        sandbox = LAB.sandboxWithoutAgents(ClusterSpec.sharded(1).members(1));
+        sandbox.startAgents(member -> AgentSpec.beside(member)
+                .with("AWS_ENDPOINT_URL", minio.endpoint())
+                .with(KeyFile.VARIABLE, key.toString()));
+        cli = sandbox.cli().with("AWS_ENDPOINT_URL", minio.endpoint()).with(KeyFile.VARIABLE, key.toString());
+    }
+
+    @Test
+    void aStoreThatCannotLockIsRefusedByName() {
+        assertRefused("s3://versioned/prod", "--endpoint", minio.endpoint());
+        assertRefused(sandbox.store().url(), "--endpoint", sandbox.store().endpoint());
+        assertRefused("file://" + LAB.newFolder());
+    }
+
+    @Test
+    void whatIsLockedRestoresItsBackupAlone() {
+        MongoCollection<Document> people =
+                sandbox.cluster().client().getDatabase("shop").getCollection("people");
+        people.insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
+        String[] init = {
+            "init",
+            "--store",
+            STORE,
+            "--endpoint",
+            minio.endpoint(),
+            "--schedule",
+            "off",
+            "--retain",
+            "10s",
+            "--keep-daily",
+            "30d",
+            "--lock",
+            "kept"
+        };
+        assertThat(cli.run(init).status()).as("it asks").isEqualTo(2);
+        cli.json(ObjectArrays.concat(init, "--yes"));
+        String kept = cli.json("backup").getString("id");
+        people.deleteOne(new Document("_id", 2));
+        people.insertOne(new Document("_id", 3));
+        cli.json("backup");
+        awaitLockedFor(kept, 29);
+        cli.json("forget", "shop.people", "--id", "2", "--yes");
+
+        cli.json("init", "--keep-daily", "60d");
+        awaitLockedFor(kept, 59);
+        Await.until(
+                "the floor to pass it", PATIENCE, () -> cli.run("list").out().contains("kept until"));
+        // The records are locked before the bases, so after this they have that floor.
+        cli.json("init", "--keep-daily", "90d");
+        awaitLockedFor(kept, 89);
+        assertThat(cli.run("delete", kept, "--dry-run").succeeded().err()).contains("It is locked until");
+        sandbox.agents().forEach(Child::kill);
+        Map<String, Instant> left = removeAllThatCanBe();
+
+        assertThat(left.keySet())
+                .anyMatch(key -> key.contains("/kept/" + kept + "/"))
+                .noneMatch(key -> key.startsWith("groups/") && !key.contains("/kept/" + kept + "/"));
+        assertThat(left).allSatisfy((key, until) -> assertThat(until).as(key).isAfter(inDays(29)));
+        people.drop();
+        cli.json("init", "--store", STORE + "-3", "--lock", "off");
+        sandbox.agents().forEach(Child::start);
+        cli.json(
+                "restore",
+                "--from",
+                STORE,
+                "--endpoint",
+                minio.endpoint(),
+                "--backup",
+                kept,
+                "--yes",
+                "--no-undo",
+                "--wait-for-lock",
+                "2min");
+        assertThat(people.find().into(new ArrayList<>())).containsExactly(new Document("_id", 1));
+    }
+
+    private static void assertRefused(String... store) {
+        Cli.Result result = cli.run(
+                ObjectArrays.concat(new String[] {"init", "--lock", "kept", "--yes", "--store"}, store, String.class));
+        assertThat(result.status()).as(result.toString()).isEqualTo(3);
+        assertThat(result.err()).contains(store[0], "cannot lock objects");
+    }
+
+    private static void awaitLockedFor(String backup, int days) {
+        Await.until(
+                backup + " to be locked for " + days + " days",
+                PATIENCE,
+                () -> cli.json("status").getList("locks", Document.class).stream()
+                        .anyMatch(lock -> lock.getString("backup").equals(backup)
+                                && Instant.parse(lock.getString("until")).isAfter(inDays(days))));
+    }
+
+    private static Instant inDays(int days) {
+        return Instant.now().plus(days, ChronoUnit.DAYS);
+    }
+
+    /** As the bucket's administrator. Returns what is left of the store, but for the trial object, with its lock. */
+    private static Map<String, Instant> removeAllThatCanBe() {
+        Map<String, Instant> left = new TreeMap<>();
+        try (S3Client s3 = minio.client(LocalMinio.ADMINISTRATOR)) {
+            List<ListObjectVersionsResponse> pages =
+                    s3.listObjectVersionsPaginator(list -> list.bucket(BUCKET).prefix("prod/")).stream()
+                            .toList();
+            pages.stream()
+                    .flatMap(page -> page.versions().stream())
+                    .filter(object -> !object.key().startsWith("prod/" + StoreCheck.FOLDER))
+                    .forEach(object -> lockThatKeeps(s3, object.key(), object.versionId())
+                            .ifPresent(until -> left.put(object.key().substring("prod/".length()), until)));
+        }
+        return left;
+    }
+
+    private static Optional<Instant> lockThatKeeps(S3Client s3, String key, String version) {
+        try {
+            s3.deleteObject(
+                    delete -> delete.bucket(BUCKET).key(key).versionId(version).bypassGovernanceRetention(true));
+            return Optional.empty();
+        } catch (S3Exception locked) {
+            return Optional.of(
+                    s3.getObjectRetention(ask -> ask.bucket(BUCKET).key(key).versionId(version))
+                            .retention()
+                            .retainUntilDate());
+        }
+    }
+}
