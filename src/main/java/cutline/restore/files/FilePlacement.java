@@ -7,6 +7,7 @@ import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
 import cutline.restore.schema.HomeChoice;
+import cutline.restore.schema.ShardCatalogs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,22 +20,28 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Which of the target's shards get the files of each collection. It looks up a database's primary shard only once. */
+/** Which of the target's shards get the files of each collection. It looks up the databases' primary shards only once. */
 public final class FilePlacement {
     private final DesiredState desired;
     private final Function<String, Optional<String>> primaryShards;
     private final Map<String, String> homes = new ConcurrentHashMap<>();
 
     public FilePlacement(DesiredState desired, Hosts hosts) {
-        this(desired, hosts::primaryShard);
+        this(desired, askingOnce(hosts));
     }
 
     /** For a restore that has yet to begin, and will first move some databases. */
     public static FilePlacement planned(DesiredState desired, Hosts hosts) {
         Supplier<Map<String, String>> moved = Suppliers.memoize(() -> new HomeChoice(hosts, desired)
                 .moves().stream().collect(Collectors.toMap(HomeChoice.Move::db, HomeChoice.Move::to)));
+        Function<String, Optional<String>> now = askingOnce(hosts);
         return new FilePlacement(
-                desired, db -> Optional.ofNullable(moved.get().get(db)).or(() -> hosts.primaryShard(db)));
+                desired, db -> Optional.ofNullable(moved.get().get(db)).or(() -> now.apply(db)));
+    }
+
+    private static Function<String, Optional<String>> askingOnce(Hosts hosts) {
+        Supplier<Map<String, String>> homes = Suppliers.memoize(() -> ShardCatalogs.homes(hosts));
+        return db -> Optional.ofNullable(homes.get().get(db));
     }
 
     /** {@code primaryShards} answers for the databases that the target has. */

@@ -2,8 +2,10 @@ package cutline.restore.schema;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
@@ -18,8 +20,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -39,11 +43,10 @@ public record Views(Hosts hosts, DesiredState desired, String operation) {
             return;
         }
         Set<Name> wanted = wantedNames();
-        for (Name view : present(listing()).keySet()) {
-            if (desired.scope().covers(view) && !wanted.contains(view)) {
-                remove(view);
-            }
-        }
+        byDatabase(
+                Sets.filter(
+                        present(listing()).keySet(), view -> desired.scope().covers(view) && !wanted.contains(view)),
+                this::remove);
     }
 
     /** Call it once the collections have their names. */
@@ -68,11 +71,20 @@ public record Views(Hosts hosts, DesiredState desired, String operation) {
                 remove(staging);
             }
         }
-        desired.views().forEach((name, view) -> put(name, view.definition(), present, live));
+        byDatabase(
+                desired.views().keySet(),
+                name -> put(
+                        name, Objects.requireNonNull(desired.views().get(name)).definition(), present, live));
         // The server lets a definition in beside a collection that a client has made since the listing, and hides the
         // view.
         Supplier<LiveCatalog> afterwards = Suppliers.memoize(this::listing);
         wantedNames().forEach(view -> requireNoCollection(view, afterwards.get()));
+    }
+
+    /** Writes are blocked meanwhile, and a cluster may have a database for each tenant. */
+    private static void byDatabase(Set<Name> views, Consumer<Name> work) {
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE, Multimaps.index(views, Name::db).asMap().values(), some -> some.forEach(work));
     }
 
     private static void requireNoCollection(Name view, LiveCatalog live) {
@@ -157,10 +169,9 @@ public record Views(Hosts hosts, DesiredState desired, String operation) {
 
     private Map<Name, BsonDocument> present(LiveCatalog live) {
         Map<Name, BsonDocument> definitions = new HashMap<>();
-        live.views().keySet().stream()
-                .map(Name::db)
-                .distinct()
-                .flatMap(db -> hosts.homeOf(db).find(db, TABLE, new BsonDocument()).stream())
+        List<String> databases =
+                live.views().keySet().stream().map(Name::db).distinct().toList();
+        Parallel.flatMap(Hosts.SIDE_BY_SIDE, databases, db -> hosts.homeOf(db).find(db, TABLE, new BsonDocument()))
                 .forEach(definition -> definitions.put(Name.parse(Fields.text(definition, "_id")), definition));
         return definitions;
     }
