@@ -60,6 +60,10 @@ So this is the way to the goal, and the only one found. It is not in the product
 - The server marks multikey indexes from the witnesses, and completes each index's definition. Cutline would have to write both for every version of the catalog.
 - A sharded collection is still created by `shardCollection`.
 
+The experiment's own three steps add up to 9.7 ms, and 7.3 of those are the server's start and its first read. So even this way would miss 8 ms on that disk.
+What bounds the present way is the measurement above with no Cutline: 9.8 ms for the server to create five tables in memory, one at a time.
+[Loading all of a crowd](fetching-small-collections.md) spares the 100 swapped tables, and the whole restart where a shard has only tiny collections. Its gain in time was not measured on a quiet machine.
+
 ## One plan of routes
 
 Six places decided whether a collection is written or loaded, and the result knew of two, so [it was wrong](bugs/loaded-collections-called-written.md).
