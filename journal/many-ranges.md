@@ -71,5 +71,18 @@ Into an empty cluster of two one-member shards, such a restore took 33 to 45 s, 
 The first restart came after 16 s in place of 23 to 31, and the restore took 32 s. The agents used 33 core-seconds in place of 39 and 47. The changes were not timed one by one.
 The shards' servers used 27 core-seconds in place of 17 and 18, as with so little data the restart cuts their copy short, and they store it again. A real shard builds for minutes, so there all of this passes before its restart.
 
-What is left is the server's own work, of about 70 µs a range on the config server and 60 on each shard. So 300,000 ranges compute to about 40 s beside the builds. They were not run again.
+What is left is the server's own work, of about 70 µs a range on the config server and 60 on each shard. So 300,000 ranges compute to about 40 s beside the builds.
 The transactions are not sent side by side: a shard reads only the ranges that are newer than the newest it has, so one that committed late would be missed.
+
+## 300,000 ranges with three members
+`bench-restore --shapes=ranges --size 3GB --members 3` ran once, at a load average of 110 to 220. The result matched its source. It took 124 s against a forecast of 65, and blocked writes for under 5 s.
+
+| Until, s | Step |
+|---|---|
+| 25 | The command's and the leader's checks |
+| 58 | The groups build, restart and finish |
+| 114 | Only the leader is at work. It writes the ranges, waits for the shards' copies and compares them; these were not timed apart |
+| 118 | The switch and the tidying |
+
+The restore fetched 185 MB of the 32 that were stored. The requests were not traced. The likely cause is that the command, each holder and each of six builds reads the whole routing table for itself.
+Neither was changed.
