@@ -126,7 +126,7 @@ Unlike a rate, that does not grow as the JVM warms up. A member that lacks proce
 
 | When does such a trial begin? | Result |
 |---|---|
-| After one window of lagging pulls with a yield under 0.86 | **Wrong.** On 48 shards of two cores nearly every member made two trials, for 13 s in the mean, and one of the 144 stayed alone for long. The median build took 206 s against 195, in one run each. A builder alone has far less than that yield there, as the store's bytes pass the same tunnel |
+| After one window of lagging pulls with a yield under 0.86 | **Wrong.** On 48 shards of two cores nearly every member made two trials, for 13 s in the mean, and two of the 144 stayed alone for over a minute. The median build took 206 s against 195, in one run each. A builder alone has far less than that yield there, as the store's bytes pass the same tunnel |
 | When costs, apportioned by bytes, predict a win | Computed only. It takes a store's byte to cost as much as a peer's, and so never predicts the case that loses |
 | **After three windows in a row in which pulls lag, bring less than the builder, and yield under 0.62.** A trial's own yield then replaces the guess | Only `LinkTrialTest` has run it against costly links |
 
