@@ -17,3 +17,6 @@ Only a load gains. A rewind's proof reads its own writes from the log, a restore
 other two routes, when it is over 10 s and the scope is unchanged. The lag stands in for the time to catch up, which nobody knows.
 
 Telling the present as the time for undoing, without waiting, was rejected: if the import overruns the oplog, that time never becomes restorable.
+
+The same case then took 13.8 s, against 8 and 10 s at rest, in one run at a load of 133. That does not show this change's gain by itself: the log had become faster too, and caught up after 14.3 s.
+`BacklogIT` holds the log back, and the restore ends meanwhile.
