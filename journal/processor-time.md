@@ -38,6 +38,14 @@ Apart from the compilers the profile is flat, so there was no one large cost to 
 Little inlining made Cutline's own code about a tenth slower, which is 0.13 core-s a member and GB. So it should pay up to about 50 GB of documents. With a text index it won by more: 37 against 51 for 400 MB, as hot code waited less for the compiler.
 Spill files shrank by a quarter for codes and by 44% for text. The bytes between members did not, as snappy had already found those prefixes.
 
+## Whole restores
+
+[Those of 2 and 14 GB](build-once.md#with-less-processor-time) are beside the earlier ones. In turn with de612f54, which is just before these changes, 2 GB on three members of a quiet machine took 7.6, 8.4 and 8.2 s against 8.5, 8.8 and 8.3.
+A member used 24 to 25 core-s against 25 to 27. That version also had the other changes of that hour, and the ranges overlap.
+
+One member restored 1 GB of prose under a text index for 86 and 90 core-s, in turn with 58da9248's 149 and 154, on the busy machine. **That is 58%, and the goal is half.**
+Making keys and sorting them are now most of it, and both wait for memory.
+
 ## What failed
 
 | Guess | Result |
@@ -46,6 +54,7 @@ Spill files shrank by a quarter for codes and by 44% for text. The bytes between
 | Milder limits on inlining | 17.3 in the compiler, for 3 less elsewhere |
 | G1 for a heap of 500 MB | The collector took 4.3. But a reply of just over 512 KB takes a whole region, and such a heap has no room for that |
 | A smaller heap at 14 GB, as fresh memory is slow | With 1.1 GB, whole restores took 18.9, 18.4 and 20.7 s, against 16.2, 16.9 and 17.8 |
+| Huge pages for a small heap | 2 GB took 8.8, 8.6 and 8.5 s, against 7.6, 8.4 and 8.2 |
 | aircompressor's snappy packs tighter | By 1.3%, and it unpacks 13% more slowly |
 | zstd over the leaves, for the way between members | 6% fewer bytes for 1.1 s a GB, before unpacking twice. That is more than even a tunnel on the same cores saves |
 | Ranged reads past the AWS SDK's pipeline | Not built. The pipeline is about 1 core-s a member, and a second way to sign and to fail is not worth that |
