@@ -121,6 +121,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Measured hardware](measured-hardware.md) | When can a machine be probed, and what bounds a restore on it? |
 | [A small restore among 20,000 collections](many-collections.md) | What does a small restore cost among 20,000 collections? |
 | [Rebuilding one shard](rebuild-shard.md) | How does one shard come back while the others go on, and what is left to do? |
+| [Rebuilding one member](rebuild-member.md) | Where can a member begin that has no oplog, and how does it join safely? |
 | [Rebuilding the config group](rebuild-config.md) | How does the config group come back with no shard copied, and how is its routing proved? |
 | [A standby that follows the store](standby.md) | How can a second cluster follow the store? |
 | [How a standby knows that the store still has its history](standby-history.md) | How is a bucket that was put back noticed? |

@@ -23,10 +23,44 @@ The lock, asking, `wait`, `cancel` and `status` are the existing `Orders`, `Cons
 |---|---|
 | A new replica set, copied as any new shard | Hours with no restorable time, for every shard |
 | Build only the owned ranges, and record a fill for each collection | Not built. Compaction would write the whole shard again, and every reader would meet a fill on a live UUID for the first time |
-| **Mend the log first, and build just what it says** | Chosen. One slice brings the log to today's routing. Members keep the orphans too, and get tasks for the range deleter, whose deletes are logged as usual. The next backup reads 0 bytes |
+| **Mend the log first, and build just what it says** | Chosen. A slice brings the log to today's routing. Members keep the orphans too, and get tasks for the range deleter, whose deletes are logged as usual. The next backup reads 0 bytes |
 
 The log's position becomes the anchor, whose hash is known before any server has it. The times of the outage are withdrawn and not marked dirty, as `undo` takes the writes in a dirty span for a restore's.
 The shard comes back at its last stored entry, which can be later than the settled time. No stored change can depend on a transaction that was still prepared then, as that held its locks.
+
+## The build, and its checks
+
+Members follow one request, which the first of them fixes, since sizes in the store decide what is worth writing and compaction changes them. They must agree on one digest, and a second fold confirms the sums.
+That fold's sums are filed under a made-up UUID. Under the collection's own, they would have been compared with a restore's that was still open, and raised a false alarm.
+With three members one batch in 16 is read back, and the rest while a member waits or after it opens. With fewer, all must have been read before the opening. The build's folder lies outside the private server's, so it outlasts the agent.
+
+On one busy machine, with 2.1 GB and two processors for each JVM, a restore by files took 21.6 s and a rebuild 26.6 s, one run each. The shard's agents and builds used 92 and 91 core-seconds.
+The difference was a wait for the config group's log to reach the anchor, so the leader now publishes that time as a cut. [At 27 GB](time-at-size.md) a rebuild was no slower than the restore.
+
+## A range that arrived in the lost seconds
+
+The store is in order of `_id`, so the first version folded the whole collection on the donor and on the lost shard, in the leader's agent, before any build began.
+
+| Side | Options | Choice |
+|---|---|---|
+| The donor's documents | Fold all; narrow by key, which serves only a key on `_id`; find the ids first | The ids. Each is still an orphan in the donor's index, or has a delete in its log. Only past a million ids, or with no index or no whole log, is the collection folded |
+| What the lost shard held there before | Fold all; take its inserts since the migration began, which misses old orphans; ask the members | The members, whose built index has them. So the mend is two slices, and the second has only those deletes |
+
+Neither has been timed at size.
+
+## Commands that wait for the shard
+
+At first any DDL command but a drop refused the rebuild, even one sent after the loss. No record proves when a shard died, but a coordinator's phase shows whether it has left anything there.
+Thirteen commands were sent to a cluster with a dead shard, on 7.0, 8.0 and 8.3, with logins.
+
+| What it did | Commands |
+|---|---|
+| It waited in its first phase that asks the shard, and ended well after the rebuild | `collMod`, `shardCollection` with a hashed key, `refineCollectionShardKey`, drops, and on 8.3 the creation of a database |
+| It gave up, and waited to clean up | `movePrimary` |
+| It failed by itself | `renameCollection`, `$out` on 8.0 and 8.3, `dropIndexes`, and before 8.3 the creation of a database |
+| It did not need the shard | `setAllowMigrations`, `convertToCapped`, and `shardCollection` with a ranged key |
+
+`WaitingCommands` lists those phases. Any other still refuses. A `dropIndexes` that failed has run on the other shards, and must be sent again, as after any outage.
 
 ## Retries
 
@@ -42,18 +76,16 @@ Each note holds a random id, so it should cost about 20 bytes for each session i
 
 ## What was tested
 
-`RebuildIT` loses one shard of three, with logins. Its lost seconds hold migrations both ways, an index build, a new sharded collection, a drop, a rename and transactions, and it dies with a migration and two transactions in flight.
+`RebuildIT` loses one shard of three, with logins. Its lost seconds hold migrations both ways, a range that moved twice, a sharded time series, an index build, a new sharded collection, a drop, a rename and transactions, and it dies with a migration and two transactions in flight. Two DDL commands wait for it.
 `RebuildFaultsIT` has three members, a survivor, a cancel, killed agents and a member that stays away. `scripts/check --opening rebuild` does it under clients, with a random fault.
 
-`RebuildIT` has passed on MongoDB 7.0, 8.0 and 8.3, and `RebuildFaultsIT` on 7.0 and 8.0. The checker's step has run once, on seed 1 with 8.0: 1,475 writes under migrations, a killed agent, and no violation. More seeds are the first thing to run.
+`RebuildIT` has passed on MongoDB 7.0, 8.0 and 8.3, and `RebuildFaultsIT` on 7.0 and 8.0. The checker's step has run on seeds 1 and 2 with 8.0, with no violation, and only the second with today's mend. More seeds are the first thing to run.
 
 ## What remains
 
-1. **It has not been timed, nor run on more than a few megabytes.** The goal is 1.2 times a restore by files, shown with 27 GB on separate machines. Look first at the torn list, which scans each healthy oplog three times, and at `ShardSeed.writeOwnTables`, which asks once for each collection and foreign range.
-2. **A range that arrived in the lost seconds** is found by folding its whole collection on the donor and on the lost shard, in the leader's agent and before any build starts. At 750 GB that would take far longer than the build. Give it to the members, or narrow it where the shard key is `_id`.
-3. **The files are checked less than a restore's.** Each build reads all its blocks back and samples its keys, but the members do not compare digests, and there is no second fold.
-4. **A stuck DDL command that is not a drop refuses the rebuild**, even if it was sent after the loss and so never reached the shard. Telling the two apart needs a proof of when the shard died, or each command's phases.
-5. A killed agent's build starts from nothing, and a member that is left takes an initial sync. `rebuild --member` would cure the second.
-6. `explain` records nothing of a rebuild. A standby across a rebuild, a config shard as a healthy group, x.509 and sharded time series are untried.
-7. The replica set's tags, priorities and hidden members are not in the store. The lists of torn documents keep their ids for two weeks, and `forget` does not clear them. Compaction could drop session notes after 30 minutes.
-8. `--config` and `--member` are not built. `SeedFolder`, `SeedOpening`, `SeedTables` and `EmptyMember` know nothing of a lost shard's log, so each needs mainly its own `ShardSeed`. With no control tables, `--config` also needs another way to reach the agents than `SeedLoop`.
+1. The torn list scans each healthy oplog three times. It runs beside the build, so it matters only after a long outage.
+2. An agent that is killed after the build, while the private server finishes, builds again. It takes from its peers only while they still build or linger.
+3. If the config group merges an arrived range during the outage, its history is gone and the rebuild is refused. The routing could be read at an earlier time.
+4. A standby across a rebuild and x.509 are untried. So is a reshard in flight, which is refused by its rows. Two groups at once are refused. A shard with corrupt data would need an earlier end of its log, which cannot be chosen.
+5. The replica set's tags, priorities and hidden members are not in the store. The lists of torn and stale documents keep their ids for two weeks, and `forget` does not clear them. Compaction could drop session notes after 30 minutes.
+6. A second fold's alarm calls the rebuild a restore.

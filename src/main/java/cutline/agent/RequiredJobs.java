@@ -128,7 +128,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                 && context.group().leads()) {
             requiredJobs.put(
                     new Duty(operation.id(), null, Needs.NOTHING),
-                    () -> new RebuildJob(context, operation, settings.store()));
+                    () -> RebuildJob.of(context, operation, settings.store()));
         }
         if (operation.kind() == Operation.Kind.STANDBY) {
             StandbyJobs standby = new StandbyJobs(context, operation);

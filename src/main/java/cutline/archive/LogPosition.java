@@ -2,6 +2,7 @@ package cutline.archive;
 
 import com.google.common.hash.Hashing;
 import cutline.base.ClusterTime;
+import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
 import cutline.oplog.Decision;
@@ -29,11 +30,20 @@ public record LogPosition(
     public static LogPosition of(byte[] entry) {
         RawDocument fields = RawDocument.of(entry);
         ClusterTime time = new ClusterTime(fields.require("ts").longValue());
-        return new LogPosition(
-                time,
-                termOf(entry),
-                Hashing.farmHashFingerprint64().hashBytes(entry).asLong(),
-                time);
+        return new LogPosition(time, termOf(entry), hashOf(entry), time);
+    }
+
+    /** A rebuilt member's first entry was inserted, and so has an id in front that the other members' copies lack. */
+    private static long hashOf(byte[] entry) {
+        Field first = RawDocument.of(entry).first();
+        if (!first.name().equals("_id")) {
+            return Hashing.farmHashFingerprint64().hashBytes(entry).asLong();
+        }
+        BsonOutput rest = new BsonOutput(entry.length);
+        int start = rest.startDocument();
+        rest.put(entry, first.end(), entry.length - 1);
+        rest.endDocument(start);
+        return hashOf(rest.toBytes());
     }
 
     /** A replica set's very first entry has none, which gives -1. */

@@ -7,6 +7,7 @@ import cutline.fold.CatalogEntry;
 import cutline.past.ChunkTable;
 import cutline.past.CollectionAt;
 import cutline.past.GroupAt;
+import cutline.past.StoredGroups;
 import cutline.standby.promotion.ShardKeyIndex;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,6 +3,7 @@ package cutline.rebuild;
 import com.google.common.collect.Streams;
 import cutline.archive.Fill;
 import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import cutline.control.BuildChecks;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
@@ -19,7 +20,7 @@ import java.util.stream.Collectors;
  *
  * @param collections those that came by files
  */
-public record BuiltSums(String digest, List<BuildChecks.Built> collections) {
+public record BuiltSums(Group group, ClusterTime time, String digest, List<BuildChecks.Built> collections) {
     public static BuiltSums of(String operation, Group group, BuildRequest request, BuiltFiles built) {
         Map<String, UUID> stored = Objects.requireNonNull(request.outline()).collections().stream()
                 .collect(Collectors.toMap(
@@ -47,6 +48,6 @@ public record BuiltSums(String digest, List<BuildChecks.Built> collections) {
                                     asked.name(), fill, files.sum().orElseThrow());
                         })
                 .toList();
-        return new BuiltSums(built.digest(), sums);
+        return new BuiltSums(group, request.time(), built.digest(), sums);
     }
 }

@@ -10,6 +10,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.mongo.Endpoint;
 import cutline.past.GroupAt;
+import cutline.past.StoredGroups;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;

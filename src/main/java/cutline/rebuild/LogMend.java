@@ -22,6 +22,7 @@ import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
 import cutline.past.FeatureVersions;
 import cutline.past.GroupAt;
+import cutline.past.StoredGroups;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunRef;

@@ -21,6 +21,7 @@ import cutline.mongo.Connector;
 import cutline.mongo.Seeds;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
+import cutline.past.StoredGroups;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -60,10 +61,7 @@ public record LostShard(
                             ? "for the config group, give --config"
                             : "only a part of a sharded cluster can be rebuilt; restore into a new replica set");
         }
-        BsonDocument listed = cluster.config().find(Server.CONFIG, "shards", Filters.eq(name)).stream()
-                .findAny()
-                .orElseThrow(() -> new Refused("the cluster has no shard '" + name + "'; its shards are "
-                        + Units.some(Lists.transform(cluster.shards(), Shard::name))));
+        BsonDocument listed = listed(cluster, name);
         GroupView stored = new StoredGroups(archive).view(name);
         LogEnd end = LogEnd.of(cluster.control(), stored);
         requireSoundHistory(archive, stored);
@@ -100,6 +98,14 @@ public record LostShard(
                 empty,
                 lastSeen,
                 agents.stream().allMatch(row -> row.value().supports(Rebuilds.FEATURE)));
+    }
+
+    /** Its document in {@code config.shards}. */
+    static BsonDocument listed(Cluster cluster, String name) {
+        return cluster.config().find(Server.CONFIG, "shards", Filters.eq(name)).stream()
+                .findAny()
+                .orElseThrow(() -> new Refused("the cluster has no shard '" + name + "'; its shards are "
+                        + Units.some(Lists.transform(cluster.shards(), Shard::name))));
     }
 
     public String name() {

@@ -1,13 +1,10 @@
 package cutline.rebuild;
 
 import cutline.archive.Archive;
-import cutline.archive.Group;
-import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.Units;
-import cutline.bson.Fields;
 import cutline.control.BuildCheck;
 import cutline.control.BuildChecks;
 import cutline.control.Operation;
@@ -15,56 +12,32 @@ import cutline.control.Result;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
-import cutline.mongo.Access;
-import cutline.mongo.Server;
-import cutline.oplog.LoggedSessions;
-import cutline.past.GroupAt;
-import cutline.store.FreshView;
+import cutline.past.StoredGroups;
 import cutline.store.StoreAddress;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
 
 /** Leads a rebuild, as the config group's holder. {@link RebuildState} lists the steps, and a successor repeats the one that was cut short. */
-public final class RebuildJob implements Job {
-    private static final Duration POLL = Duration.ofMillis(250);
-    private static final Duration SLOW_POLL = Duration.ofSeconds(1);
-
-    /** For what the old members had sent to have arrived, and for their agents to have stored what they had read. */
-    private static final Duration SILENCE = Duration.ofSeconds(10);
-
-    /** With no empty majority in their place, they might only be electing a primary. */
-    private static final Duration SILENCE_OF_UNSEEN = Duration.ofSeconds(35);
+public abstract sealed class RebuildJob implements Job permits ShardRebuild, MemberRebuild {
+    static final Duration POLL = Duration.ofMillis(250);
+    static final Duration SLOW_POLL = Duration.ofSeconds(1);
+    private static final Duration POLLED_QUICKLY_FOR = Duration.ofSeconds(10);
 
     /** A server gives up on a prepare after a minute, and on a migration sooner. */
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
 
-    /** One that takes longer is probably waiting for the lost shard. */
-    private static final Duration QUICK_COMMAND = Duration.ofSeconds(20);
+    final AgentContext agent;
+    final Operation operation;
+    final RebuildRequest request;
+    final StoreAddress store;
+    final RebuildRows rows;
 
-    /** Routers also go by it, and a forced reconfiguration raises it by up to 100,000. */
-    private static final int CONFIG_VERSIONS_SKIPPED = 1_000_000;
-
-    private final AgentContext agent;
-    private final Operation operation;
-    private final RebuildRequest request;
-    private final StoreAddress store;
-    private final RebuildRows rows;
-
-    public RebuildJob(AgentContext agent, Operation operation, StoreAddress store) {
+    RebuildJob(AgentContext agent, Operation operation, StoreAddress store) {
         this.agent = agent;
         this.operation = operation;
         this.request = operation.requestAs(RebuildRequest.class);
@@ -72,12 +45,19 @@ public final class RebuildJob implements Job {
         this.rows = new RebuildRows(agent.control(), operation.id());
     }
 
+    public static RebuildJob of(AgentContext agent, Operation operation, StoreAddress store) {
+        RebuildRequest request = operation.requestAs(RebuildRequest.class);
+        return request.member() == null
+                ? new ShardRebuild(agent, operation, store, request.shard())
+                : new MemberRebuild(agent, operation, store, request.member());
+    }
+
+    abstract Result lead(HeldLease lease);
+
     @Override
     public void run(HeldLease lease) {
         lease.activate();
-        try (HealthyGroups groups = new HealthyGroups(agent.cluster(), request.shard(), lease::progressed)) {
-            lease.waiting(() -> agent.control().operations().finish(lead(lease, groups)));
-        }
+        lease.waiting(() -> agent.control().operations().finish(lead(lease)));
     }
 
     @Override
@@ -93,177 +73,21 @@ public final class RebuildJob implements Job {
                         operation.id(), operation.kind(), false, null, reason, 0, 0, refused, Refused.kindOf(failure)));
     }
 
-    private Result lead(HeldLease lease, HealthyGroups groups) {
-        SeedWatch members = new SeedWatch(rows, lease, agent.clock());
-        RebuildState state = advance(UnaryOperator.identity());
-        if (state.phase() == RebuildState.Phase.CHECKING) {
-            LostShard lost = proveLost(lease, groups, members);
-            state = free(lease, groups);
-            if (request.freeOnly()) {
-                return done(
-                        null,
-                        state.remarks().isEmpty()
-                                ? List.of("Nothing was waiting for " + lost.name() + ".")
-                                : state.remarks());
-            }
-            Anchor anchor = chooseAnchor(lease, groups, lost);
-            state = advance(latest -> latest.building(anchor));
-        }
-        if (state.phase() == RebuildState.Phase.BUILDING) {
-            build(lease, groups, members, Objects.requireNonNull(state.anchor()));
-            state = advance(RebuildState::opening);
-        }
-
-        List<String> late = members.awaitOpen(agent.cluster().connector(), state);
-        askForSecondFold();
-        List<String> remarks = new ArrayList<>(state.remarks());
-        if (!late.isEmpty()) {
-            remarks.add(Units.some(late) + " took no files, and will join by an initial sync.");
-        }
-        LogEnd end = logEnd();
-        remarks.addAll(missed(end).remarks());
-        return done(end.read(), remarks);
-    }
-
-    /** Members share what they build, so one wrong bit could have reached them all. */
-    private void askForSecondFold() {
-        SeedPlan plan = rows.plan().value().orElseThrow();
+    /** Members share what they build, and one wrong bit in a fold would go unnoticed. */
+    void askForSecondFold() {
         rows.built()
                 .value()
                 .ifPresent(built -> new BuildChecks(agent.control())
                         .begin(
                                 new BuildCheck(
                                         operation.id(),
-                                        plan.shard(),
-                                        plan.built(),
-                                        plan.anchor().time()),
+                                        built.group(),
+                                        built.time(),
+                                        built.time().next()),
                                 built.collections()));
     }
 
-    private LostShard proveLost(HeldLease lease, HealthyGroups groups, SeedWatch members) {
-        lease.note("making sure that " + request.shard() + " is lost");
-        Access.STANDBY.require(agent.cluster().config());
-        agent.control().requireClean();
-        LostShard first = LostShard.survey(agent.cluster(), archive(), request.shard());
-        if (!request.freeOnly()) {
-            missed(first.end()).requireNoSwitch();
-            first.requireEmptyMajority();
-            first.requireRetriesKnown(lease.databaseTime());
-            members.awaitAgents(advance(state -> state.at(first.hosts())));
-        }
-        groups.requireAnswering();
-
-        Instant quiet = first.lastSeen().plus(first.hasEmptyMajority() ? SILENCE : SILENCE_OF_UNSEEN);
-        await(
-                lease,
-                "the last sign of life to grow old",
-                () -> lease.databaseTime().isAfter(quiet));
-        LostShard second = LostShard.survey(agent.cluster(), archive(), request.shard());
-        if (!second.end().equals(first.end())
-                || (!second.hasEmptyMajority() && second.lastSeen().isAfter(first.lastSeen()))) {
-            throw new Refused(request.shard() + " is alive: its log or its agents show that it still serves, although"
-                    + " the config group's agent does not reach it");
-        }
-        return second;
-    }
-
-    private RebuildState free(HeldLease lease, HealthyGroups groups) {
-        lease.note("freeing the other shards");
-        List<String> remarks = new ArrayList<>(
-                new StrandedTransactions(groups, stored(), request.shard(), stillLeads(lease)).decide());
-        remarks.addAll(new StrandedMigrations(groups, request.shard(), stillLeads(lease)).end());
-        remarks.forEach(lease::post);
-        return advance(state -> state.remarking(remarks));
-    }
-
-    /** After it, no transaction or range of the lost shard changes on any other group. */
-    private Anchor chooseAnchor(HeldLease lease, HealthyGroups groups, LostShard lost) {
-        TornTransactions torn = new TornTransactions(groups, stored(), request.shard(), lost.end());
-        StrandedMigrations migrations = new StrandedMigrations(groups, request.shard(), stillLeads(lease));
-        await(lease, "the other shards to give up on its transactions", torn::areAllDecided);
-        await(lease, "the other shards to give up on its migrations", () -> !migrations.mayYetArrive());
-        Duration began = agent.clock().uptime();
-        await(lease, "a command to end", () -> {
-            Optional<String> command = groups.commandUnderWay();
-            if (command.isPresent() && agent.clock().since(began).compareTo(QUICK_COMMAND) > 0) {
-                throw Rebuilds.beyondRebuild(command.get());
-            }
-            return command.isEmpty();
-        });
-
-        ClusterTime now = groups.fromEach((_, primary) -> List.of(primary.awaitMajority())).stream()
-                .reduce(ClusterTime.MIN, ClusterTime::max);
-        return Anchor.after(LogEnd.positionOf(lost.stored()), now).next();
-    }
-
-    private void build(HeldLease lease, HealthyGroups groups, SeedWatch members, Anchor anchor) {
-        LogEnd end = logEnd();
-        agent.control()
-                .operations()
-                .publishCut(operation.id(), anchor.previous().time());
-        Donors donors =
-                new Donors(groups, stored(), anchor.previous().time(), (peer, time) -> awaitLog(lease, peer, time));
-        LogMend mend = new LogMend(agent.control(), archive(), request.shard(), anchor, donors);
-        SeedPlan plan = rows.plan()
-                .fix(() -> FreshView.retrying(() -> {
-                    lease.note("bringing its log up to today's routing");
-                    mend.begin(lease.holder().name());
-                    return plan(groups, anchor, mend.arrivedAfter(end.read()));
-                }));
-
-        lease.note("listing the torn transactions");
-        List<TornTransaction> torn = rows.torn()
-                .fix(() -> new RebuildRows.Torn(
-                        new TornTransactions(groups, stored(), request.shard(), end).list(anchor.time())))
-                .transactions();
-        rows.lastWrites().fix(() -> FreshView.retrying(() -> lastWrites(end, plan.arrived(), torn)));
-        members.awaitReady(advance(UnaryOperator.identity()), () -> advance(UnaryOperator.identity()));
-        mend.finish(rows.stale().value().orElseThrow().ids(), lease.holder().name());
-
-        GroupAt built = stored().at(request.shard(), plan.anchor().time());
-        List<String> excluded = Rebuilds.excludedIn(built);
-        if (!excluded.isEmpty()) {
-            advance(state -> state.remarking(List.of(
-                    "Its part of " + Units.some(excluded) + " is empty, as that is excluded from the backups.")));
-        }
-    }
-
-    private SeedPlan plan(HealthyGroups groups, Anchor anchor, List<ArrivedRange> arrived) {
-        Group shard = stored().view(request.shard()).group();
-        BsonDocument listed = groups.config()
-                .find(Server.CONFIG, "shards", Fields.of("_id", shard.shard()))
-                .getFirst();
-        int version = listed.getNumber("replSetConfigVersion", new BsonInt32(0)).intValue() + CONFIG_VERSIONS_SKIPPED;
-        BsonDocument replicaSet = anchor.replicaSet(shard, rows.state().hosts(), version);
-        return new SeedPlan(
-                store, List.of(agent.group(), shard), anchor, replicaSet, groups.tablesFor(shard.shard()), arrived);
-    }
-
-    /** A torn transaction counts as committed, or its client would run it again. A migration takes its sessions along. */
-    private RebuildRows.LastWrites lastWrites(LogEnd end, List<ArrivedRange> arrived, List<TornTransaction> torn) {
-        Map<BsonDocument, LoggedSessions.LastWrite> newest = new HashMap<>();
-        Consumer<LoggedSessions.LastWrite> add =
-                write -> newest.merge(write.session(), write, LoggedSessions.LastWrite::orLater);
-        ClusterTime since = ClusterTime.endOfSecond(end.settled().instant().minus(LostShard.SESSION_LIFETIME));
-        stored().notes(
-                        request.shard(),
-                        LoggedSessions.range(since),
-                        since,
-                        note -> LoggedSessions.in(note).forEach(add));
-        torn.forEach(each ->
-                LoggedSessions.LastWrite.of(each.session(), each.number(), true).ifPresent(add));
-
-        for (ArrivedRange range : arrived) {
-            stored().notes(range.donor(), LoggedSessions.range(since), since, new MigratedSessions(range.at(), add));
-        }
-        return new RebuildRows.LastWrites(List.copyOf(newest.values()));
-    }
-
-    private void awaitLog(HeldLease lease, String peer, ClusterTime time) {
-        await(lease, "the log of " + peer, () -> !stored().view(peer).log().isBehind(time));
-    }
-
-    private void await(HeldLease lease, String what, BooleanSupplier condition) {
+    void await(HeldLease lease, String what, BooleanSupplier condition) {
         Duration began = agent.clock().uptime();
         while (!condition.getAsBoolean()) {
             Duration waited = agent.clock().since(began);
@@ -272,11 +96,11 @@ public final class RebuildJob implements Job {
                         "it has waited " + Units.span(LONGEST_WAIT) + " for " + what + "; see 'cutline status'");
             }
             lease.note("waiting for " + what);
-            lease.pause(waited.compareTo(SILENCE) < 0 ? POLL : SLOW_POLL);
+            lease.pause(waited.compareTo(POLLED_QUICKLY_FOR) < 0 ? POLL : SLOW_POLL);
         }
     }
 
-    private Runnable stillLeads(HeldLease lease) {
+    Runnable stillLeads(HeldLease lease) {
         return () -> {
             lease.renew();
             advance(UnaryOperator.identity());
@@ -284,7 +108,7 @@ public final class RebuildJob implements Job {
     }
 
     /** Throws if it has been cancelled. */
-    private RebuildState advance(UnaryOperator<RebuildState> step) {
+    RebuildState advance(UnaryOperator<RebuildState> step) {
         RebuildState state = rows.advance(step);
         if (state.phase() == RebuildState.Phase.STOPPED) {
             throw new Failure("it was stopped");
@@ -292,28 +116,16 @@ public final class RebuildJob implements Job {
         return state;
     }
 
-    /** Once the shard is open, its log moves on. */
-    private LogEnd logEnd() {
-        GroupView shard = stored().view(request.shard());
-        return rows.state().phase() == RebuildState.Phase.OPENING
-                ? LogEnd.rows(agent.control()).value(shard.group().id()).orElseThrow()
-                : LogEnd.of(agent.control(), shard);
-    }
-
-    private MissedOperations missed(LogEnd end) {
-        return new MissedOperations(agent.control(), request.shard(), end);
-    }
-
-    private Result done(@Nullable ClusterTime time, List<String> remarks) {
+    Result done(@Nullable ClusterTime time, List<String> remarks) {
         String reason = remarks.isEmpty() ? null : String.join("\n  ", remarks);
         return new Result(operation.id(), operation.kind(), true, time, reason, 0, 0);
     }
 
-    private Archive archive() {
+    Archive archive() {
         return agent.archive(store);
     }
 
-    private StoredGroups stored() {
+    StoredGroups stored() {
         return new StoredGroups(archive());
     }
 }

@@ -41,6 +41,10 @@ public record RebuildRows(Control control, String operation) {
         return new LargeRow<>(control.table().forDocuments(), id("plan"), SeedPlan.class);
     }
 
+    public LargeRow<MemberPlan> memberPlan() {
+        return new LargeRow<>(control.table().forDocuments(), id("for-member"), MemberPlan.class);
+    }
+
     /** Members need them last, so they are worked out during the build. */
     public LargeRow<LastWrites> lastWrites() {
         return new LargeRow<>(control.table().forDocuments(), id("sessions"), LastWrites.class);

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * CHECKING, BUILDING -> STOPPED   it was refused, has failed or was cancelled; no member has been changed
  * </pre>
  *
+ * <p>The rebuild of one member has the same steps, with no anchor, and with that member as its only host.
+ *
  * @param hosts the members' addresses
  * @param remarks for the result
  */
@@ -32,7 +34,7 @@ public record RebuildState(
         return phase == Phase.CHECKING ? new RebuildState(phase, members, anchor, remarks) : this;
     }
 
-    RebuildState building(Anchor chosen) {
+    RebuildState building(@Nullable Anchor chosen) {
         return phase == Phase.CHECKING ? new RebuildState(Phase.BUILDING, hosts, chosen, remarks) : this;
     }
 

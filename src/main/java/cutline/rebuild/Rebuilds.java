@@ -11,6 +11,7 @@ import cutline.control.Result;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.Cluster;
 import cutline.past.GroupAt;
+import cutline.past.StoredGroups;
 import java.time.Instant;
 import java.util.List;
 
@@ -25,16 +26,20 @@ public final class Rebuilds {
     public static LostShard check(Cluster cluster, Archive archive, RebuildRequest request) {
         Control control = cluster.control();
         control.requireClean();
-        LiveAgents leaders = LiveAgents.of(control).in(Group::leads);
-        leaders.whyNoneWorks().ifPresent(why -> {
-            throw new Refused("the config group " + why);
-        });
-        leaders.requireSupport(FEATURE);
+        requireLeader(control);
         LostShard lost = LostShard.survey(cluster, archive, request.shard());
         if (!request.freeOnly()) {
             new MissedOperations(control, request.shard(), lost.end()).requireNoSwitch();
         }
         return lost;
+    }
+
+    public static void requireLeader(Control control) {
+        LiveAgents leaders = LiveAgents.of(control).in(Group::leads);
+        leaders.whyNoneWorks().ifPresent(why -> {
+            throw new Refused("the config group " + why);
+        });
+        leaders.requireSupport(FEATURE);
     }
 
     /** Once this holds the lock, the agents do the rest. */
@@ -56,12 +61,13 @@ public final class Rebuilds {
                 .toList();
     }
 
-    /** What it has freed stays so. */
+    /** What it has freed stays so. One member can be left at any point, as its shard does without it. */
     public static Result cancel(Control control, Operation rebuild, String cancelledBy) {
         if (new RebuildRows(control, rebuild.id())
-                        .advance(RebuildState::stopped)
-                        .phase()
-                == RebuildState.Phase.OPENING) {
+                                .advance(RebuildState::stopped)
+                                .phase()
+                        == RebuildState.Phase.OPENING
+                && rebuild.requestAs(RebuildRequest.class).member() == null) {
             throw new Refused("the shard is being opened, which cannot be taken back; wait for " + rebuild.id());
         }
         return control.operations()
@@ -70,5 +76,9 @@ public final class Rebuilds {
 
     public static Refused beyondRebuild(String why) {
         return new Refused(why + ", which a rebuild cannot make right; restore the whole cluster");
+    }
+
+    public static Refused needsInitialSync(String why) {
+        return new Refused(why + "; add the empty member with rs.add(), and MongoDB fills it by an initial sync");
     }
 }

@@ -9,6 +9,7 @@ import cutline.fold.CatalogEntry;
 import cutline.mongo.Endpoint;
 import cutline.past.CollectionAt;
 import cutline.past.GroupAt;
+import cutline.past.StoredGroups;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.Version;

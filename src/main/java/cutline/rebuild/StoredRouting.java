@@ -6,6 +6,7 @@ import cutline.past.ChunkTable;
 import cutline.past.CollectionAt;
 import cutline.past.GroupAt;
 import cutline.past.Name;
+import cutline.past.StoredGroups;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -11,6 +11,7 @@ import cutline.mongo.Server;
 import cutline.mongo.ServerErrors;
 import cutline.oplog.Decision;
 import cutline.oplog.LoggedTransaction;
+import cutline.past.StoredGroups;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stillLost throws unless the shard has yet to open. A leader that was frozen would take its new transactions for stranded
  */
-record StrandedTransactions(HealthyGroups groups, StoredGroups stored, String lost, Runnable stillLost) {
+public record StrandedTransactions(HealthyGroups groups, StoredGroups stored, String lost, Runnable stillLost) {
     static final String COORDINATORS = "transaction_coordinators";
 
     private record Prepared(String shard, Endpoint primary, BsonDocument session, long number, ClusterTime at) {
@@ -89,7 +90,7 @@ record StrandedTransactions(HealthyGroups groups, StoredGroups stored, String lo
     }
 
     /** {@code holder} has the fields {@code lsid} and {@code txnNumber}. */
-    static long idOf(BsonDocument holder) {
+    public static long idOf(BsonDocument holder) {
         return LoggedTransaction.idOf(
                 holder.getDocument("lsid"), holder.getNumber("txnNumber").longValue());
     }

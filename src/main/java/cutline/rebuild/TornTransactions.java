@@ -10,6 +10,7 @@ import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
 import cutline.mongo.MemberOplog;
+import cutline.past.StoredGroups;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -63,6 +63,7 @@ record Operator(
             Step.OLD_BUCKET,
             Step.OLD_DISKS,
             Step.REBUILD,
+            Step.REBUILD_MEMBER,
             Step.REBUILD_CONFIG,
             Step.CLOCK_JUMP,
             Step.CLONE);
@@ -110,6 +111,7 @@ record Operator(
         OLD_BUCKET,
         OLD_DISKS,
         REBUILD,
+        REBUILD_MEMBER,
         REBUILD_CONFIG,
         CLOCK_JUMP,
         CLONE,
@@ -241,6 +243,7 @@ record Operator(
             case OLD_DISKS -> timelines.putDisksBack(dice);
             case CLOCK_JUMP -> timelines.jumpClock(dice);
             case REBUILD -> new ShardRebuilds(backups, restores, planned).loseAndRebuild(dice);
+            case REBUILD_MEMBER -> new ShardRebuilds(backups, restores, planned).loseOneMember(dice);
             case REBUILD_CONFIG -> new ConfigRebuilds(backups, restores, planned).loseAndRebuild(dice);
             case CLONE -> timelines.startClone(dice);
             default -> throw new IllegalArgumentException(step + " needs no fault of its own");

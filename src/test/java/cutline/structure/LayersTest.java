@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import cutline.base.Lossless;
 import cutline.past.Reading;
+import cutline.past.StoredGroups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -247,6 +248,15 @@ class LayersTest {
                         "WithdrawCommand");
     }
 
+    /** A rebuild gives a member just what its group's log holds, and shows none of it. */
+    @Test
+    void onlyARebuildReadsGroupsByThemselves() {
+        assertThat(PRODUCT.get(StoredGroups.class).getDirectDependenciesToSelf())
+                .map(dependency -> dependency.getOriginClass().getPackageName())
+                .isNotEmpty()
+                .allMatch(name -> name.startsWith("cutline.rebuild"));
+    }
+
     /** A group's own state has orphans and erased documents, and lacks a collection that a drop under way has taken there. */
     @Test
     void onlyKnownClassesReadOneGroupsOwnState() {
@@ -272,7 +282,6 @@ class LayersTest {
                         "Salvage",
                         "SourceLines",
                         "SourceSpan",
-                        "StoredGroups",
                         "TableFromLaterBase",
                         "UnloggedChanges",
                         "UnmarkedCollections");

@@ -3,7 +3,9 @@ package cutline.lab.sandbox;
 import com.mongodb.MongoCommandException;
 import cutline.base.Parallel;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.Document;
@@ -57,6 +59,24 @@ public record ReplicaSet(String name, List<Node> members) {
         } catch (MongoCommandException lost) {
             return false;
         }
+    }
+
+    /** Changes the list of members in its configuration, as {@code rs.add} and {@code rs.remove} do. */
+    public void reconfigure(Consumer<List<Document>> change) {
+        Await.until(name + " to take a new configuration", () -> {
+            Node primary = primary();
+            Document config = primary.admin(new Document("replSetGetConfig", 1)).get("config", Document.class);
+            List<Document> listed = new ArrayList<>(config.getList("members", Document.class));
+            change.accept(listed);
+            config.append("members", listed)
+                    .append("version", config.getInteger("version") + 1)
+                    .remove("term");
+            return primary.admin(new Document("replSetReconfig", config)).containsKey("ok");
+        });
+    }
+
+    public void remove(Node member) {
+        reconfigure(listed -> listed.removeIf(each -> each.getString("host").equals(member.address())));
     }
 
     /** Waits for a primary, and for every other running member to be a secondary. */

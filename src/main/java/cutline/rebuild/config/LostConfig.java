@@ -17,11 +17,11 @@ import cutline.owner.SigningKeys;
 import cutline.owner.StoreOwner;
 import cutline.owner.StoredSettings;
 import cutline.past.GroupAt;
+import cutline.past.StoredGroups;
 import cutline.rebuild.HealthyGroups;
 import cutline.rebuild.LogEnd;
 import cutline.rebuild.LostShard;
 import cutline.rebuild.Rebuilds;
-import cutline.rebuild.StoredGroups;
 import cutline.store.StoreAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +63,7 @@ record LostConfig(
         StoredGroups stored = new StoredGroups(archive);
         GroupView view = stored.view(group.shard());
         LostShard.requireSoundHistory(archive, view);
+        LogPosition last = LogEnd.positionOf(view);
         GroupAt config = stored.atLastEntry(view);
         Map<CatalogEntry, List<BsonDocument>> tables = new LinkedHashMap<>();
         RoutingTables routing = RoutingTables.in(config);
@@ -75,7 +76,7 @@ record LostConfig(
         }
         LostConfig lost = new LostConfig(
                 group,
-                LogEnd.positionOf(view),
+                last,
                 owner.hosts(),
                 tables,
                 routing,

@@ -3,7 +3,7 @@ package cutline.rebuild.config;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.past.GroupAt;
-import cutline.rebuild.StoredGroups;
+import cutline.past.StoredGroups;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package cutline.rebuild.seed;
 
-import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.Failure;
@@ -8,19 +7,14 @@ import cutline.base.Refused;
 import cutline.explain.WorkRecorder;
 import cutline.job.Faults;
 import cutline.local.StepProgress;
-import cutline.oplog.LoggedSessions;
 import cutline.rebuild.RebuildRows;
-import cutline.rebuild.SeedPlan;
 import cutline.rebuild.SeedReport;
 import cutline.restore.files.member.BuildCompany;
 import cutline.restore.files.member.MemberDisk;
-import cutline.store.ObjectStore;
-import cutline.store.Stores;
 import cutline.work.Strand;
 import cutline.work.Work;
 import cutline.work.WorkKind;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -34,7 +28,6 @@ import org.slf4j.LoggerFactory;
 /** One member's tries at its data folder in one rebuild, each on a thread of its own, and what it reports of them. */
 final class SeedBuilds implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SeedBuilds.class);
-    private static final Duration POLL = Duration.ofMillis(200);
     private static final int MOST_BUILDS = 3;
 
     private final SeedLoop.Setup setup;
@@ -77,13 +70,13 @@ final class SeedBuilds implements AutoCloseable {
                 throw new Failure(Faults.describe(cause), cause);
             }
         }
-        rows.plan().value().ifPresent(plan -> {
+        seedFor(member).ifPresent(seed -> {
             begun++;
-            Strand strand = strandIn(plan.shard());
+            Strand strand = strandIn(seed.group());
             running = thread.submit(() -> {
                 try (Work.Scope _ = Work.on(strand)) {
                     Work.enter(WorkKind.PREPARING);
-                    build(plan, member, folder);
+                    build(seed, folder);
                     Work.enter(WorkKind.WAITING);
                 }
             });
@@ -92,9 +85,9 @@ final class SeedBuilds implements AutoCloseable {
     }
 
     /** The member is about to take its folder. */
-    void handOver() {
+    void handOver(EmptyMember member) {
         stopReading();
-        try (Work.Scope _ = Work.on(strandIn(rows.plan().value().orElseThrow().shard()))) {
+        try (Work.Scope _ = Work.on(strandIn(seedFor(member).orElseThrow().group()))) {
             Work.enter(WorkKind.RESTARTING);
         }
     }
@@ -145,7 +138,7 @@ final class SeedBuilds implements AutoCloseable {
         return part.strand();
     }
 
-    private void build(SeedPlan plan, EmptyMember member, SeedFolder folder) {
+    private void build(Seed seed, SeedFolder folder) {
         report = new SeedReport(host, SeedReport.Stage.BUILDING, "reading the catalog");
         AtomicReference<SeedReport.Stage> stage = new AtomicReference<>(SeedReport.Stage.BUILDING);
         StepProgress progress = (text, done, total) ->
@@ -153,26 +146,19 @@ final class SeedBuilds implements AutoCloseable {
         Runnable onBuilt = () -> {
             Work.enter(WorkKind.WAITING);
             stage.set(SeedReport.Stage.FINISHING);
-            progress.update("serving its files to the others", 0, 0);
+            progress.update("finishing its files", 0, 0);
         };
-        BuildCompany company = new BuildCompany(member.setup(), setup.shareAt(), setup.release(), rows.control());
-        SeedSharing sharing = new SeedSharing(rows, plan.shard(), folder, company, onBuilt, clock);
-        try (ObjectStore store = Stores.open(plan.store())) {
-            new ShardSeed(plan, store, member, clock).build(folder, this::awaitLastWrites, sharing, progress);
-        }
+        seed.build(folder, onBuilt, progress);
     }
 
-    private List<LoggedSessions.LastWrite> awaitLastWrites() {
-        while (true) {
-            try {
-                Optional<RebuildRows.LastWrites> written = rows.lastWrites().value();
-                if (written.isPresent()) {
-                    return written.get().writes();
-                }
-            } catch (MongoException e) {
-                LOG.debug("the control tables did not answer", e);
-            }
-            clock.sleep(POLL);
-        }
+    /** Empty until the leader has planned it. */
+    private Optional<Seed> seedFor(EmptyMember member) {
+        BuildCompany company = new BuildCompany(member.setup(), setup.shareAt(), setup.release(), rows.control());
+        return rows.plan()
+                .value()
+                .<Seed>map(plan -> new ShardSeed(plan, rows, company, member, clock))
+                .or(() -> rows.memberPlan()
+                        .value()
+                        .map(plan -> new MemberSeed(plan, rows, setup.member().connector(), member, clock)));
     }
 }

@@ -27,7 +27,13 @@ record SeedFolder(Path data) {
         return own().resolve("files");
     }
 
-    /** Of an earlier try, only the build's saved progress stays. */
+    /** For {@link PeerTables}. It outlasts the agent too. */
+    Path tables() {
+        DurableFiles.createFolder(own());
+        return own().resolve("tables");
+    }
+
+    /** Of an earlier try, only the saved progress stays. */
     void begin() {
         delete(seed());
         SwappedFilesCheck.dueIn(own()).forEach(DurableFiles::delete);

@@ -113,7 +113,11 @@ public final class SeedLoop implements AutoCloseable {
     }
 
     private void takePart(RebuildRows rows, RebuildRequest request, Optional<SeedNote> earlier) {
-        Optional<String> host = ownHost(rows.state().hosts());
+        RebuildState state = rows.state();
+        if (earlier.isEmpty() && state.phase() == RebuildState.Phase.OPENING) {
+            return; // It has taken its files already, or comes too late.
+        }
+        Optional<String> host = ownHost(state.hosts());
         if (host.isEmpty()) {
             return;
         }
@@ -130,7 +134,7 @@ public final class SeedLoop implements AutoCloseable {
                 if (!builds.step(member, note.folder()) || rows.state().phase() != RebuildState.Phase.OPENING) {
                     return false;
                 }
-                builds.handOver();
+                builds.handOver(member);
                 setup.notes().write(new SeedNote(note.operation(), note.dataFolder(), true));
                 return true;
             });

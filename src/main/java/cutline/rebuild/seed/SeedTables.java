@@ -1,8 +1,11 @@
 package cutline.rebuild.seed;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import cutline.archive.LogPosition;
 import cutline.base.Failure;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.Endpoint;
 import cutline.mongo.MemberOplog;
@@ -14,7 +17,6 @@ import cutline.restore.schema.Creation;
 import cutline.restore.schema.Indexes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -25,6 +27,7 @@ import org.bson.RawBsonDocument;
 public record SeedTables(Endpoint server) {
     private static final String LOCAL = "local";
     private static final int DOCUMENTS_AT_ONCE = 500;
+    private static final int BYTES_AT_ONCE = 4 << 20;
     private static final BsonDocument ID_INDEX =
             Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
     private static final BsonDocument SESSIONS_INDEX =
@@ -53,10 +56,10 @@ public record SeedTables(Endpoint server) {
     }
 
     /** A namesake that the server made for itself is renamed, and is left to {@link #dropOthers}. */
-    public void write(CatalogEntry table, List<BsonDocument> documents) {
+    public void write(CatalogEntry table, Iterable<BsonDocument> documents) {
         Name name = new Name(table.db(), table.name());
         apply(List.of(Creation.replayed(name, table.uuid(), table.options(), table.indexes())));
-        applyAll(Lists.transform(documents, document -> FencedEdit.insert(name, document)));
+        applyAll(Iterables.transform(documents, document -> FencedEdit.insert(name, document)));
         List<BsonDocument> indexes =
                 table.indexes().stream().filter(Indexes::isSecondary).toList();
         new Indexes(server, name, table.uuid()).build(indexes);
@@ -75,13 +78,17 @@ public record SeedTables(Endpoint server) {
     }
 
     public void join(BsonDocument replicaSet, Anchor anchor, long oplogBytes) {
+        join(replicaSet, anchor.entry(), oplogBytes);
+    }
+
+    void join(BsonDocument replicaSet, byte[] firstEntry, long oplogBytes) {
         server.run(LOCAL, Fields.of("create", MemberOplog.COLLECTION, "capped", true, "size", oplogBytes));
-        insert(MemberOplog.COLLECTION, new RawBsonDocument(anchor.entry()));
+        insert(MemberOplog.COLLECTION, new RawBsonDocument(firstEntry));
         insert("system.replset", replicaSet);
 
         List<byte[]> stored = new ArrayList<>();
         server.scan(LOCAL, Fields.of("find", MemberOplog.COLLECTION), stored::add);
-        if (stored.size() != 1 || !Arrays.equals(stored.getFirst(), anchor.entry())) {
+        if (stored.size() != 1 || !LogPosition.of(stored.getFirst()).isSameEntry(LogPosition.of(firstEntry))) {
             throw new Failure("the private mongod did not store the first oplog entry as it was given");
         }
     }
@@ -90,8 +97,22 @@ public record SeedTables(Endpoint server) {
         server.configureOnce(LOCAL, Fields.of("insert", table, "documents", List.of(document)));
     }
 
-    void applyAll(List<BsonDocument> entries) {
-        Lists.partition(entries, DOCUMENTS_AT_ONCE).forEach(this::apply);
+    void applyAll(Iterable<BsonDocument> entries) {
+        List<BsonDocument> batch = new ArrayList<>();
+        long bytes = 0;
+        for (BsonDocument entry : entries) {
+            int length = RawDocument.of(entry).length();
+            if (!batch.isEmpty() && (batch.size() == DOCUMENTS_AT_ONCE || bytes + length > BYTES_AT_ONCE)) {
+                apply(batch);
+                batch = new ArrayList<>();
+                bytes = 0;
+            }
+            batch.add(entry);
+            bytes += length;
+        }
+        if (!batch.isEmpty()) {
+            apply(batch);
+        }
     }
 
     private void apply(List<BsonDocument> entries) {

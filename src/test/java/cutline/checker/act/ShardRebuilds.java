@@ -14,6 +14,7 @@ import com.mongodb.client.model.Updates;
 import cutline.checker.Dice;
 import cutline.checker.Loops;
 import cutline.checker.fault.PlannedFaults;
+import cutline.checker.record.Command;
 import cutline.checker.record.Loss;
 import cutline.checker.record.Operation;
 import cutline.checker.record.OwedReading;
@@ -81,6 +82,21 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
             restores.members().compare();
             restores.clients().start();
         });
+    }
+
+    /** The usual clients go on, as nothing may be lost. */
+    public void loseOneMember(Dice dice) {
+        backups.hourlyForSure();
+        terminal().awaitIdle();
+        faults.lossOf(dice.pick(database().shards())).ofOneMember(dice, host -> {
+            Operation rebuild = terminal().follow(terminal().run("rebuild", "--member", host, "--yes"), false);
+            Verify.verify(
+                    rebuild.isDone() || rebuild.outcome().status() == Command.REFUSED,
+                    "a fault may only delay it: %s",
+                    rebuild);
+            backups.history().note("the rebuild of " + host + (rebuild.isDone() ? " is done" : " was refused"));
+        });
+        restores.members().compare();
     }
 
     /** Shard number N gets the keys from N hundred on. */

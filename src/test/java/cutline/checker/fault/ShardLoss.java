@@ -13,8 +13,10 @@ import cutline.lab.sandbox.ReplicaSet;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.bson.Document;
 
-/** Every member of one shard loses its disk, and empty ones take their places. */
+/** Every member of one shard loses its disk, or one does, and empty ones take their places. */
 public record ShardLoss(Rig rig, Nemesis nemesis, ReplicaSet shard, History history) {
     private static final int LONGEST_UNLOGGED_S = 4;
 
@@ -41,16 +43,53 @@ public record ShardLoss(Rig rig, Nemesis nemesis, ReplicaSet shard, History hist
                 shard.members().forEach(rig::startAgentForRebuild);
             }
             Dice own = dice.split();
-            CompletableFuture<Void> rebuilt = CompletableFuture.runAsync(rebuild, Thread::startVirtualThread);
-            Node member = own.pick(shard.members());
-            Await.until(
-                    "a build",
-                    Terminal.PATIENCE,
-                    () -> rebuilt.isDone() || Files.exists(member.dataFolder().resolve("cutline.seed")));
-            sleepUninterruptibly(own.seconds(0, 12));
-            disturb(member, own);
-            rebuilt.join();
+            disturbing(rebuild, own.pick(shard.members()), own);
         });
+    }
+
+    /** {@code rebuild} gets its address. Afterwards the member has its old settings, and an initial sync if that was refused. */
+    public void ofOneMember(Dice dice, Consumer<String> rebuild) {
+        nemesis.alone("LOSE_MEMBER", false, () -> {
+            Node member = dice.pick(shard.members());
+            Document settings = shard
+                    .primary()
+                    .admin(new Document("replSetGetConfig", 1))
+                    .get("config", Document.class)
+                    .getList("members", Document.class)
+                    .stream()
+                    .filter(each -> each.getString("host").equals(member.address()))
+                    .findAny()
+                    .orElseThrow();
+            rig.sandbox().agent(member).kill();
+            member.wipe();
+            nemesis.faultsOf(shard).forgetOldDisks();
+            shard.remove(member);
+            member.start();
+            rig.startAgentForRebuild(member);
+            Await.until(
+                    member + " to answer",
+                    () -> member.admin(new Document("hello", 1)).containsKey("ok"));
+
+            disturbing(() -> rebuild.accept(member.address()), member, dice.split());
+            shard.reconfigure(listed -> {
+                listed.stream()
+                        .filter(each -> each.getString("host").equals(member.address()))
+                        .forEach(each -> settings.put("_id", each.get("_id")));
+                listed.removeIf(each -> each.getString("host").equals(member.address()));
+                listed.add(settings);
+            });
+        });
+    }
+
+    private void disturbing(Runnable rebuild, Node member, Dice dice) {
+        CompletableFuture<Void> rebuilt = CompletableFuture.runAsync(rebuild, Thread::startVirtualThread);
+        Await.until(
+                "a build",
+                Terminal.PATIENCE,
+                () -> rebuilt.isDone() || Files.exists(member.dataFolder().resolve("cutline.seed")));
+        sleepUninterruptibly(dice.seconds(0, 12));
+        disturb(member, dice);
+        rebuilt.join();
     }
 
     private void disturb(Node member, Dice dice) {

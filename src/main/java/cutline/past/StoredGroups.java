@@ -1,4 +1,4 @@
-package cutline.rebuild;
+package cutline.past;
 
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -10,7 +10,6 @@ import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.oplog.LoggedTransaction;
-import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
@@ -20,10 +19,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
 
-/** Single groups in the store, by shard name. While one shard's log stands still, no later time can be read as a cluster. */
+/**
+ * Single groups in the store, by shard name. While one shard's log stands still, no later time can be read as a cluster. It heeds no
+ * withdrawal and no erasure, so only a rebuild may use it.
+ */
 public final class StoredGroups {
     private final Archive archive;
     private final RunReader reader;
@@ -54,13 +57,13 @@ public final class StoredGroups {
 
     /** After its last entry, which is beyond the settled time if a transaction was prepared then. */
     public GroupAt atLastEntry(GroupView lost) {
-        ClusterTime last = LogEnd.positionOf(lost).time();
+        ClusterTime last = Objects.requireNonNull(lost.log().position()).time();
         Base base = lost.coverage().baseFor(lost.log().settled()).orElseThrow();
         return new GroupAt(reader, lost.sources(base, last));
     }
 
     /** Visits the changes or {@link cutline.oplog.LogNotes} in {@code range} that the shard logged after {@code after}, and perhaps some before. */
-    void notes(String shard, KeyRange range, ClusterTime after, Consumer<Version> visitor) {
+    public void notes(String shard, KeyRange range, ClusterTime after, Consumer<Version> visitor) {
         GroupView view = view(shard);
         try (Cursor<Version> notes =
                 reader.scan(view.logRuns(after, view.log().readThrough()).in(range), range)) {
@@ -69,7 +72,7 @@ public final class StoredGroups {
     }
 
     /** The ids of the transactions that the shard's log has as committed after {@code after}, each with its time. */
-    Map<Long, ClusterTime> commitsAfter(String shard, ClusterTime after) {
+    public Map<Long, ClusterTime> commitsAfter(String shard, ClusterTime after) {
         Map<Long, ClusterTime> commits = new HashMap<>();
         notes(shard, LoggedTransaction.range(after, ClusterTime.MAX.previous()), after, note -> {
             LoggedTransaction logged = LoggedTransaction.of(List.of(note));
