@@ -164,7 +164,7 @@ It runs at most once for each hourly layer, and fewer samples would misjudge mix
 
 ## What stands in the way
 
-- **The goal of 170 s was missed.** On two cores members idled for 1 to 4%. The tunnel took 37% of their time, in proportion to the bytes, and the build 52%. Of the build's samples 45% were in snappy and zstd, and 12% in sockets and TLS. The optimising compiler took 13% of its time.
+- **The goal of 170 s was missed,** with [264 s on 48 shards](time-at-size.md#48-shards-after-those-fixes). On two cores members idled for 1 to 4%. The tunnel took 37% of their time, in proportion to the bytes, and the build 52%. Of the build's samples 45% were in snappy and zstd, and 12% in sockets and TLS. The optimising compiler took 13% of its time.
   Each member receives 15.6 GB, where a third of the store and two thirds of the finished files would be 14.6. So little is left to save but by a denser page.
 - **The goal of 120 requests a GB was missed,** with 156 for each GB of documents and 335 for each stored GB. One group of 27 GB on separate machines made 338, against 592 before. One request for each run would already be 90 for each stored GB.
   The layers would have to wait on disk to get near that. A build could then not begin until a whole run of each had come, which is 620 MB.

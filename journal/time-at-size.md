@@ -187,12 +187,12 @@ The machines were of the same kind as above, and so was the store: 1.31 TB that 
 
 After the first run, 143 members matched the generator. The one that was left behind had not ended when its agent was stopped for that check.
 
-**Why the last were last.** They were slower machines, and none was idle. While they built, the median group wrote 97 MB/s on each member and the last group 62, with the same shares of processor time.
+**Why the last were last.** They were slower machines, and none was idle. While they built, shards 0 to 2 wrote 97 MB/s on each member and the last shard 62, with the same shares of processor time.
 Two of the three slowest lost a quarter to a third to their hosts. A slow member did hand most of its stretches to its peers: in the second run the last built 22 of 121. What it cannot hand over is receiving 15.6 GB through the tunnel, and merging its indexes.
 
 **What only 48 shards showed.**
 
-1. The median member ends a tenth sooner than with 58da9248, but the restore does not, because some group has three slow machines. Three shards had hidden that.
+1. The median member ends a tenth sooner than in the first table, but the restore does not, because some group has three slow machines. Three shards had hidden that.
 2. Finished peers stopped serving a slow member, which then built alone for three more minutes.
 3. The start grows with the number of shards: 28 s, against 9 for three.
 4. A holder's agent used 8 to 12% of its machine throughout, where the others used 3 or 4.
@@ -219,3 +219,50 @@ Four clients made 36,755 majority writes to the other shard meanwhile. None fail
 ## 48 shards after those fixes
 
 **The question, written before any machine was borrowed.** Do the fixes for what 48 shards showed hold there? And how does 58da9248 fare on the very same machines, as a cluster's slowest machines decide its time?
+
+A second set of such machines ran each version once, 58da9248 first, on the same store. That version needed `CUTLINE_MEMORY=2GB` and `--method files`. The new one had default settings, and a port for sharing.
+
+| Seconds from the command | 58da9248 | 2065d6dd |
+|---|---|---|
+| The command | **356** | **264** |
+| The limit: by the first table's count, and by `explain`'s probes | 85 | 85, 90 |
+| Against 85 s | 4.2 | **3.1** |
+| The order is placed | 1.5 | 4.7 |
+| Build begins: half, 90%, last | 25, 31, 44 | 18, 19, 22 |
+| Files ready: half, 90%, last | 244, after the end, after the end | 199, 220, 252 |
+| From the last awaited member to the end | 12 | 12 |
+| Members left behind | 22 | **0** |
+| GB that the store sent, of 586 stored | 1,820 | 640 |
+| Requests for each of those GB | 230 | 337 |
+| core-s of a build: least, median, most | 181, 267, 417 | 132, 164, 216 |
+| The forecast, from the order | About 310, for 353 | 266, for 259 |
+
+| Members' time, by the hosts' counters | 58da9248, first 306 s | 2065d6dd, up to the 90% |
+|---|---|---|
+| Computing in the build | 43% | 37% |
+| Other computing in the agent and `mongod` | 8% | 9% |
+| Sending and receiving, with the kernel's disk work | 18% | 28% |
+| Taken by the host | 7% | 12% |
+| Waiting for the disk | 1% | 1% |
+| Idle before the build, or for the last shards | 23% | 14% |
+
+The counters and requests are of 143 members. Single requests were timed only in the first of the four runs, with 26 ms in the median member's median, and 330 ms for its slowest 1%.
+After the run of 2065d6dd, all 144 members matched the generator. The run of 58da9248 was checked only by the product.
+
+**Why the last were last.** The three members of the last shard wrote 75 MB/s each where shard 0's wrote 101, and idled for 2% or less. They lost no more to their hosts, so their machines were slower.
+The last member ended at 1.27 times the median, where the aim is 1.15. The config primary used about 1.2 of its two cores, so coordination is no bound.
+
+**The answers.** The restore is 1.35 times as fast as 58da9248, fetches a third, and leaves nobody behind. Twelve members made a trial of not pulling, where all had. The forecast was within 3%.
+
+**The aim of 170 s was missed by 55%.** This is what stands in the way:
+
+| Seconds | What | The measurement |
+|---|---|---|
+| 18 | The start | The leader's first check makes 410 requests from a cold JVM on two cores. The aim is 5 s |
+| 181 | The median build | Members idle for 1% of it. The tunnel takes 45% of their processors, in proportion to the 15 GB that each receives, and the build as much |
+| 53 | The slowest group | All its machines are slower, and only its own members build for it |
+| 12 | The switch | Checking, blocking and switching on 48 shards |
+
+Even with no start, tail or switch, the median build would miss the aim on these machines. Denser pages would shorten it, as would a network that costs the processor nothing.
+
+**Not run.** A run with a lost machine was prepared, but one new replica set could not see its majority while the cluster was being joined, and the machines were given back. Three shards [have had that fault](#three-shards-that-build-once).
