@@ -23,7 +23,7 @@ It repeats the stretches that follow its own share, as its reader can go on to t
 The group's digest is fixed by then, so if that was wrong no member can match it, and the collections are loaded. Making each member wait for its peers' repeats before it reports was rejected, as the slowest would hold all.
 A member that has been swapped hears nothing. It is not swapped while a peer in reach lacks its stretches, but it can be during that peer's last repeat. The second fold is then the only check left.
 
-**A member that cannot repeat.** If its builder has done nothing but wait for the store for 5 s, it leaves its repeats to a peer that holds the same stretches and has passed its own. With no such peer it waits, as nothing would have been checked.
+**A member that cannot repeat.** If its builder has done nothing but wait for the store for 5 s, it leaves its repeats to a peer that holds the same batch and has passed a repeat in it. With no such peer it waits, as nothing would have been checked.
 At first any 5 s without a finished piece counted, and on 48 shards one member that was only slow made no repeat.
 
 | Planted | Test | Result |

@@ -27,10 +27,10 @@ final class Audit {
     /** Of this batch's pulled stretches that have not been repeated. */
     private final Map<Integer, Map<Table, Sums>> unrepeated = new HashMap<>();
 
+    private final BitSet underWay = new BitSet();
+    private final BitSet agreed = new BitSet();
     private int pulled;
     private int repeated;
-    private int underWay;
-    private int agreed;
 
     private record Table(int collection, int number, List<ClusterTime> orderedFrom) {}
 
@@ -57,18 +57,23 @@ final class Audit {
     }
 
     synchronized int agreed() {
-        return agreed;
+        return agreed.cardinality();
+    }
+
+    /** The stretches whose repeats have agreed, or none while there is another to make. */
+    synchronized BitSet checked() {
+        return isSettled() ? (BitSet) agreed.clone() : new BitSet();
     }
 
     /** Whether no repeat is owed or under way. */
     synchronized boolean isSettled() {
-        return underWay == 0 && owed(0) == 0;
+        return underWay.isEmpty() && owed(0) == 0;
     }
 
     /** For a member that cannot make its repeats, and whose peer has made its own. */
     synchronized void waive() {
         repeated += owed(0);
-        underWay = 0;
+        underWay.clear();
     }
 
     synchronized BitSet repeatable() {
@@ -85,7 +90,7 @@ final class Audit {
     synchronized Destination.Delivery repeat(int stretch, Receiver receiver) {
         Map<Table, Sums> theirs = Objects.requireNonNull(unrepeated.remove(stretch));
         repeated++;
-        underWay++;
+        underWay.set(stretch);
         return new Destination.Delivery() {
             @Override
             public Destination.Tables of(int collection) {
@@ -100,15 +105,15 @@ final class Audit {
                 if (!agrees) {
                     onDisagreement.accept(stretch);
                 }
-                ended(agrees);
+                ended(stretch, agrees);
                 return false;
             }
         };
     }
 
-    private synchronized void ended(boolean agrees) {
-        underWay--;
-        agreed += agrees ? 1 : 0;
+    private synchronized void ended(int stretch, boolean agrees) {
+        underWay.clear(stretch);
+        agreed.set(stretch, agrees);
     }
 
     /** A table that was given up has no sums, and how often a wildcard index is given an entry depends on the threads. */

@@ -109,11 +109,9 @@ final class Peer {
         return bulletinIn(build).filter(Bulletin::hasDoubt).isPresent();
     }
 
-    /** Whether it holds all of these, and its repeats have agreed. */
     synchronized boolean hasChecked(BitSet stretches, String build) {
         return bulletinIn(build)
-                .filter(its -> its.hasChecked() && !its.hasDoubt())
-                .filter(its -> !BitSet.valueOf(its.needs()).intersects(stretches))
+                .filter(its -> its.hasChecked(stretches))
                 .isPresent();
     }
 

@@ -141,19 +141,25 @@ final class SharedBatch implements Destination {
         hasBegunSeries = false;
         sharing.changes().signal();
         sharing.rate().begin();
+        boolean ended;
         try (BuilderThread thread =
                 new BuilderThread(builder, series.stream().map(sharing::stretch).toList(), this)) {
             thread.start();
-            awaitUnlessNeedless(thread);
+            ended = awaitUnlessNeedless(thread);
         } finally {
             sharing.rate().end();
             queued = new BitSet();
             open.clear();
             sharing.offers().withdrawOpen();
         }
+        if (!ended) {
+            // Only now can the builder no longer begin a repeat.
+            sharing.audit().waive();
+        }
     }
 
-    private void awaitUnlessNeedless(BuilderThread thread) {
+    /** False if it is stuck, and nothing that it has left to do is needed. */
+    private boolean awaitUnlessNeedless(BuilderThread thread) {
         long advancedAt = System.nanoTime();
         long done = sharing.rate().total();
         while (!thread.endsWithin(LOOK_EVERY)) {
@@ -163,11 +169,11 @@ final class SharedBatch implements Destination {
             } else if (System.nanoTime() - advancedAt > STUCK_AFTER.toNanos()) {
                 pulls.requireNoFault();
                 if (missing().isEmpty() && (sharing.audit().isSettled() || sharing.hasPeerChecked(all))) {
-                    sharing.audit().waive();
-                    return;
+                    return false;
                 }
             }
         }
+        return true;
     }
 
     /** A peer will have delivered the stretches after a member's own long before, and the same reader can go on to them. */

@@ -350,7 +350,7 @@ final class Sharing implements BuildSchedule {
                 current == null ? 0 : current.owedWeight(),
                 own.rate(),
                 !trial.mayServe() && current != null && !current.missing().isEmpty(),
-                audit.agreed() > 0 && audit.isSettled(),
+                audit.checked().toByteArray(),
                 isDone,
                 hasDoubt);
     }

@@ -14,7 +14,7 @@ import java.util.BitSet;
  * @param owedWeight of the repeats that it must still make, which nobody can take from it
  * @param rate the weight that it builds in a second
  * @param declines whether it would rather not be asked for any stretch; see {@link LinkTrial}
- * @param hasChecked whether it has made a repeat that agreed, and has no other to make
+ * @param checked the stretches whose repeats have agreed, or none while it has another to make
  * @param isDone whether its files are finished, so that it can find no more reason for doubt
  * @param hasDoubt whether it has reason to doubt a shared stretch, so that every member must build alone
  */
@@ -28,6 +28,11 @@ public record Bulletin(
         long owedWeight,
         double rate,
         boolean declines,
-        boolean hasChecked,
+        byte[] checked,
         boolean isDone,
-        boolean hasDoubt) {}
+        boolean hasDoubt) {
+    /** Whether it holds all of a batch, and has repeated part of that. Another batch may have had another builder. */
+    public boolean hasChecked(BitSet batch) {
+        return !hasDoubt && BitSet.valueOf(checked).intersects(batch) && !BitSet.valueOf(needs).intersects(batch);
+    }
+}

@@ -130,7 +130,7 @@ class OutlookTest {
                         0,
                         builds * WEIGHT,
                         false,
-                        false,
+                        none,
                         false,
                         false),
                 link * WEIGHT,
