@@ -44,6 +44,14 @@ public final class DirtySpans {
                         span.operation().equals(operation) && span.until().equals(ClusterTime.MAX));
     }
 
+    /** Whether a restore that failed has left a span which no reader gets past, not even one who names a time. */
+    public boolean hasAnotherHidingThePresent(String operation) {
+        return read().stream()
+                .anyMatch(span -> !span.operation().equals(operation)
+                        && span.isOpen()
+                        && !ClusterTime.MAX.equals(span.readableThrough()));
+    }
+
     /** Only an operation's first call counts, and none after {@link #abandon}. */
     public void begin(String operation, ClusterTime after) {
         update(spans -> {

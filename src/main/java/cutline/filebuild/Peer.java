@@ -110,9 +110,7 @@ final class Peer {
     }
 
     synchronized boolean hasChecked(BitSet stretches, String build) {
-        return bulletinIn(build)
-                .filter(its -> its.hasChecked(stretches))
-                .isPresent();
+        return bulletinIn(build).filter(its -> its.hasChecked(stretches)).isPresent();
     }
 
     boolean mayWantAnyOf(BitSet stretches, String build) {

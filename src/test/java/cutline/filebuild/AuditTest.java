@@ -49,7 +49,8 @@ class AuditTest {
 
     private Bulletin bulletin() {
         byte[] none = {};
-        return new Bulletin("build", none, none, none, none, 0, 0, 1, false, audit.checked().toByteArray(), false, false);
+        return new Bulletin(
+                "build", none, none, none, none, 0, 0, 1, false, audit.checked().toByteArray(), false, false);
     }
 
     private static BitSet batch(int from, int until) {

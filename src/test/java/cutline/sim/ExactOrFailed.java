@@ -8,6 +8,7 @@ import cutline.control.DirtySpans;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.past.Name;
+import cutline.restore.plan.Request;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.State;
 import java.util.ArrayList;
@@ -34,8 +35,11 @@ final class ExactOrFailed {
     private final Set<String> fromAnotherStore = new HashSet<>();
     private final NavigableMap<ClusterTime, String> liveChanges = new TreeMap<>();
 
-    /** The partial rewinds that have succeeded. */
+    /** The partial restores that have succeeded. */
     private final Map<String, State> partial = new HashMap<>();
+
+    /** The rewinds that knew of clients, and began to rewrite with no block. */
+    private final Set<String> postponed = new HashSet<>();
 
     private final Map<String, ClusterTime> provedAt = new HashMap<>();
 
@@ -53,6 +57,12 @@ final class ExactOrFailed {
         if (state.request().from() != null) {
             fromAnotherStore.add(restore);
         }
+        if (state.phase().changesLiveData()
+                && state.block().isDue()
+                && !state.block().asked()) {
+            Violation.unless(!world.hasOlderAgent, this, "%s takes writes back beside an older agent", restore);
+            postponed.add(restore);
+        }
         if (verdicts.containsKey(restore) && state.verdict().cleanAt() != null) {
             boolean accepted = verdicts.get(restore).cleanAt() == null
                     && !repairs.containsKey(state.verdict().cleanAt());
@@ -69,11 +79,24 @@ final class ExactOrFailed {
                 repairs.put(state.verdict().cleanAt(), restore);
                 blockedAt.put(restore, state.block().at());
                 if (!state.request().scope().whole()) {
-                    Violation.unless(state.block().asked(), this, "%s switched among its scope's clients", restore);
+                    checkBlock(restore, state.block());
                     partial.put(restore, state);
                 }
             }
         }
+    }
+
+    private void checkBlock(String restore, State.Block block) {
+        if (world.fitfulClients && !postponed.contains(restore)) {
+            return;
+        }
+        Violation.unless(block.asked(), this, "%s switched among its scope's clients", restore);
+        ClusterTime proof = provedAt.get(restore);
+        Violation.unless(
+                proof.isAfter(block.since()) && world.cluster.wasBlockedIn(block.since(), proof),
+                this,
+                "%s made its proof before writes were blocked",
+                restore);
     }
 
     void liveDataChanged(String restore, ClusterTime time) {
@@ -159,13 +182,26 @@ final class ExactOrFailed {
         Window readable = world.archive.view().amidRewinds().window();
         Window logged = world.archive.viewWithDirtySpans().window();
         partial.forEach((restore, state) -> {
-            boolean repairs = logged.contains(state.block().at())
+            if (state.request().method() != Request.Method.REWIND) {
+                return;
+            }
+            // An earlier restore's span hides these times. So the block must come first, if clients are at work by
+            // then.
+            boolean repairs = !postponed.contains(restore)
+                    && logged.contains(state.block().at())
                     && !readable.contains(state.block().at());
+            boolean blockedFirst = state.block().asked() && !state.block().isLate();
             world.cluster
                     .history()
                     .subMap(state.block().at(), false, state.frozen().at(), true)
                     .forEach((time, change) -> Violation.unless(
-                            repairs || change.restore() != null || readable.contains(time) || !logged.contains(time),
+                            repairs
+                                    || change.restore() != null
+                                    || readable.contains(time)
+                                    || !logged.contains(time)
+                                    // Nothing keeps a write that passes a block which came before the rewind's first
+                                    // change.
+                                    || (blockedFirst && world.cluster.wasBlockedIn(time, time)),
                             this,
                             "%s took back a write of %s, which cannot be read",
                             restore,
@@ -185,12 +221,21 @@ final class ExactOrFailed {
     }
 
     private void checkSuccess(ClusterTime cleanAt, String restore) {
-        if (partial.containsKey(restore) && world.cluster.hasServedClientsIn(provedAt.get(restore), cleanAt)) {
-            // After a partial restore's proof, a client's write applies on top.
-            return;
-        }
         Contents found = world.cluster.at(cleanAt);
         Contents asked = world.cluster.wantedBy(restore);
+        if (partial.containsKey(restore)) {
+            ClusterTime since = blockedAt.get(restore);
+            if (provedAt.containsKey(restore)) {
+                checkProof(restore, asked);
+                // With no block, a collection that clients have created since the plan stays.
+                since = postponed.contains(restore) || !world.fitfulClients ? provedAt.get(restore) : since;
+            }
+            // What clients write later applies on top.
+            for (Name changed : world.cluster.changedByClientsIn(since, cleanAt)) {
+                found = found.without(changed);
+                asked = asked.without(changed);
+            }
+        }
         if (!verdicts.get(restore).isSuccess()) {
             // It has said that a client wrote on top, and nothing else may differ.
             List<UUID> written = world.cluster.writtenByClientsSince(blockedAt.get(restore));
@@ -206,6 +251,20 @@ final class ExactOrFailed {
         String held = found.visible();
         String wanted = asked.visible();
         Violation.unless(held.equals(wanted), this, "%s succeeded over %s, not %s", restore, held, wanted);
+    }
+
+    /** Each collection that a rewind keeps is exact at its proof, whatever clients do afterwards. */
+    private void checkProof(String restore, Contents asked) {
+        Contents proved = world.cluster.at(provedAt.get(restore));
+        asked.collections()
+                .forEach((name, wanted) -> Violation.unless(
+                        name.inStaging()
+                                || !proved.holds(name, wanted.uuid())
+                                || proved.get(name).equals(Optional.of(wanted)),
+                        this,
+                        "%s proved %s, which differed",
+                        restore,
+                        name));
     }
 
     /** A failed restore may still add to its mixture. Once that is repaired, or after a success, it changes nothing. */

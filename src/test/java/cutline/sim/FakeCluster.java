@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import com.google.common.collect.Sets;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.past.Name;
@@ -12,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 
@@ -32,7 +34,7 @@ final class FakeCluster {
     private int counter;
     boolean blocked;
     private final Map<UUID, ClusterTime> blockRequests = new HashMap<>();
-    private ClusterTime blockChanged = ClusterTime.MIN;
+    private final NavigableMap<ClusterTime, Boolean> blockChanges = new TreeMap<>(Map.of(ClusterTime.MIN, false));
 
     /** {@code restore} is null for a client's change, and {@code written} unless it wrote a collection's documents. */
     record Change(Contents result, String restore, UUID written) {}
@@ -132,12 +134,13 @@ final class FakeCluster {
         blockRequests.put(request, tick());
         if (blocked != wanted) {
             blocked = wanted;
-            blockChanged = tick();
+            blockChanges.put(tick(), wanted);
         }
         return blocked;
     }
 
     Optional<ClusterTime> lastBlockChangeSince(UUID request) {
+        ClusterTime blockChanged = blockChanges.lastKey();
         return Optional.ofNullable(blockRequests.get(request))
                 .map(arrival -> blockChanged.isAfter(arrival) ? blockChanged : ClusterTime.MIN);
     }
@@ -149,9 +152,25 @@ final class FakeCluster {
                 .toList();
     }
 
-    boolean hasServedClientsIn(ClusterTime after, ClusterTime through) {
-        return history.subMap(after, false, through, true).values().stream()
-                .anyMatch(change -> change.restore() == null);
+    /** The collections that clients have written to, created or dropped. */
+    Set<Name> changedByClientsIn(ClusterTime after, ClusterTime through) {
+        Set<Name> names = new TreeSet<>();
+        history.subMap(after, false, through, true).forEach((time, change) -> {
+            if (change.restore() == null) {
+                Contents before = history.lowerEntry(time).getValue().result();
+                Sets.symmetricDifference(
+                                before.collections().entrySet(),
+                                change.result().collections().entrySet())
+                        .forEach(collection -> names.add(collection.getKey()));
+            }
+        });
+        return names;
+    }
+
+    /** At any moment, as a stale leader may lift the block again. */
+    boolean wasBlockedIn(ClusterTime from, ClusterTime through) {
+        return blockChanges.floorEntry(from).getValue()
+                || blockChanges.subMap(from, false, through, true).containsValue(true);
     }
 
     boolean seal(int shard, Rank rank) {

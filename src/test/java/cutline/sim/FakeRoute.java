@@ -25,7 +25,8 @@ import java.util.function.BiConsumer;
 
 /**
  * A model of both routes, with their fences, under the real leader. A load stages every collection. A rewind stages those
- * that have gone, and rewrites the rest in rounds. A {@code partial} one has clients in its scope, and blocks after its first. {@code shard} is negative in the config group.
+ * that have gone, and rewrites the rest in rounds. A {@code partial} one blocks after its first, if it has met clients.
+ * {@code shard} is negative in the config group.
  */
 record FakeRoute(
         World world, FakeTarget target, TaskArguments taskArguments, int shard, boolean rewinds, boolean partial)
@@ -45,7 +46,7 @@ record FakeRoute(
 
     @Override
     public boolean canPostponeBlock(TaskDispatcher dispatcher) {
-        return true;
+        return rewinds;
     }
 
     @Override
@@ -171,7 +172,8 @@ record FakeRoute(
     private void rewriteUntilExact(TaskDispatcher dispatcher) {
         List<UUID> kept = kept();
         for (int round = round(dispatcher); ; round++) {
-            if (partial && round > 0) {
+            if (partial
+                    && (round > 1 || (round == 1 && dispatcher.state().block().isDue()))) {
                 dispatcher.blockWrites();
             }
             Order order = taskArguments.fix(SURVEY + round, () -> {

@@ -160,7 +160,9 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
 
     @Override
     public boolean isInUseSince(ClusterTime time, Set<UUID> collections) {
-        return true;
+        return !world.fitfulClients
+                || call(() ->
+                        !world.cluster.changedByClientsIn(time, ClusterTime.MAX).isEmpty());
     }
 
     @Override

@@ -58,6 +58,21 @@ enum Mutant {
     NO_BLOCK_REPAIR("restore/protocol/WriteBlock.java", "if (wrong) {", "if (false) {"),
     NO_DURABLE_STEPS("restore/protocol/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
     NO_FIRST_RUN_CHECK("restore/protocol/Leadership.java", "requireFirstRun(control, operation);", ""),
+    NO_LATE_BLOCK(
+            "restore/protocol/Leader.java",
+            "private void blockLate() {",
+            "private void blockLate() { if (true) { return; }"),
+    LATE_BLOCK_NOT_SENT(
+            "restore/protocol/Leader.java",
+            "if (!state().block().asked()) {",
+            "if (!state().block().asked()) { leadership.advance(state -> state.with(new State.Block(false, true, target.now(), blockedAt()))); return; } else {"),
+    NO_READABLE_TIMES("restore/protocol/TargetArchive.java", "if (state.hasRewoundAmongClients()) {", "if (false) {"),
+    POSTPONES_IN_A_REPAIR(
+            "restore/protocol/RewoundTimes.java",
+            "new DirtySpans(control).hasAnotherHidingThePresent(operation)",
+            "false"),
+    POSTPONES_BESIDE_AN_OLDER_AGENT(
+            "restore/protocol/RewoundTimes.java", "LiveAgents.of(control).allSupport(FEATURE)", "true"),
     NO_EMPTYING("restore/files/GroupFiles.java", "steps.emptyStaging(plan);", ""),
     NO_WAIT_FOR_THE_ARMS("restore/files/FilesTasks.java", """
             FilesProgress::isPastRestarts);
@@ -164,7 +179,13 @@ enum Mutant {
         if (this == NO_ANSWER_TO_A_DOUBT) {
             return Simulation.CutOffBesideALag.class;
         }
+        if (this == NO_LATE_BLOCK || this == LATE_BLOCK_NOT_SENT || this == NO_READABLE_TIMES) {
+            return RestoreSimulation.AmongClients.class;
+        }
         String file = changes.getFirst().file();
+        if (file.endsWith("/RewoundTimes.java")) {
+            return RestoreSimulation.AmongFitfulClients.class;
+        }
         if (file.startsWith("standby/")) {
             return StandbySimulation.Seeds.class;
         }

@@ -7,6 +7,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
+import cutline.control.AgentInfo;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;
@@ -14,6 +15,7 @@ import cutline.control.Settings;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.protocol.Acceptance;
+import cutline.restore.protocol.State;
 import cutline.restore.protocol.Verdicts;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -62,6 +64,17 @@ public final class RestoreSimulation {
         }
     }
 
+    /** Its loads are partial too, so that one can fail with no block. Its clients pause, and an agent may be older. */
+    public static final class AmongFitfulClients implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            RestoreSimulation simulation = new RestoreSimulation(seed, new Scope(List.of("db"), null));
+            simulation.world.fitfulClients = true;
+            simulation.world.hasOlderAgent = seed % 4 == 0;
+            simulation.world.run(simulation::run);
+        }
+    }
+
     private RestoreSimulation(long seed, Scope ofRewinds) {
         this.ofRewinds = ofRewinds;
         this.world = new World(seed);
@@ -77,12 +90,27 @@ public final class RestoreSimulation {
                 SimAgent.keepRunning(world, group, group.group.name() + member, true);
             }
         }
-        repeat(() -> world.upToSeconds(1), () -> world.cluster.serveClient(false));
+        repeat(this::gapBetweenClients, () -> world.cluster.serveClient(false));
+        if (world.hasOlderAgent) {
+            AgentInfo older =
+                    new AgentInfo("older", world.groups.getFirst().group, "SECONDARY", Duration.ZERO, "0.3.1", null);
+            world.control.agents().put(older.host(), older);
+            world.scheduler.spawn(() -> {
+                while (true) {
+                    world.sleep(AgentInfo.HEARTBEAT);
+                    world.control.agents().put(older.host(), older);
+                }
+            });
+        }
         requireDone(this::backup);
 
         world.requestFaults = world.random.nextDouble(0.012);
         world.processFaults = world.random.nextDouble(0.002);
         world.lastingErrors = world.random.nextBoolean() ? 0 : world.random.nextDouble(0.15);
+        if (world.fitfulClients) {
+            // Many a load must fail in its switch, for a rewind to repair.
+            world.lastingErrors *= 3;
+        }
         if (world.strikes(0.3)) {
             repeat(() -> world.upToSeconds(4), () -> world.cluster.serveClient(true));
         }
@@ -95,6 +123,10 @@ public final class RestoreSimulation {
         repeat(() -> world.upToSeconds(5), () -> world.scheduler.spawn(this::command));
         observeFor(STORM);
         calmDown();
+    }
+
+    private Duration gapBetweenClients() {
+        return world.upToSeconds(world.fitfulClients && world.strikes(0.1) ? 40 : 1);
     }
 
     private void repeat(Supplier<Duration> gap, Runnable action) {
@@ -161,16 +193,29 @@ public final class RestoreSimulation {
     private Operation restore(Request.Method method) {
         List<Span> spans = world.archive.view().window().spans();
         ClusterTime latest = spans.get(world.random.nextInt(spans.size())).to();
-        ClusterTime time =
-                world.cluster.isDurable(latest) ? latest : spans.getFirst().from();
+        ClusterTime time = timeToRepeat()
+                .orElse(
+                        world.cluster.isDurable(latest)
+                                ? latest
+                                : spans.getFirst().from());
         String id = "restore" + commands++ + "x";
         world.cluster.want(id, time);
         restores.add(id);
         StoreAddress from = method == Request.Method.LOAD && world.strikes(0.5) ? ANOTHER_STORE : null;
-        Scope scope = method == Request.Method.REWIND ? ofRewinds : Scope.EVERYTHING;
+        Scope scope =
+                method == Request.Method.REWIND || (world.fitfulClients && storming) ? ofRewinds : Scope.EVERYTHING;
         Request request =
                 new Request(time, from, scope, method, List.of(), false, false, world.strikes(0.5), List.of());
         return new Operation(id, Operation.Kind.RESTORE, "client", world.now(), Records.toDocument(request), null);
+    }
+
+    /** After a failed switch, a rewind to any other time is refused. */
+    private Optional<ClusterTime> timeToRepeat() {
+        return State.rows(world.control)
+                .value(Rows.ONLY)
+                .filter(_ -> world.fitfulClients)
+                .map(State::dirty)
+                .flatMap(dirty -> dirty.switchedTo().stream().findFirst());
     }
 
     private boolean start(SimProcess client, Operation operation) {

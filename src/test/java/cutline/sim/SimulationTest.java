@@ -77,6 +77,12 @@ class SimulationTest {
     }
 
     @Test
+    void everySeedOfPartialRestoresAmongFitfulClientsKeepsThem() {
+        assertThat(failures(new RestoreSimulation.AmongFitfulClients(), FIRST, FIRST + SEEDS / 8))
+                .isEmpty();
+    }
+
+    @Test
     void everySeedOfCopiesOldDisksAndWrongClocksKeepsThem() {
         assertThat(failures(new HistorySimulation.Seeds(), FIRST, FIRST + SEEDS / 2))
                 .isEmpty();
@@ -239,6 +245,7 @@ class SimulationTest {
                         new Simulation.Abandoning(),
                         new RestoreSimulation.Seeds(),
                         new RestoreSimulation.AmongClients(),
+                        new RestoreSimulation.AmongFitfulClients(),
                         new HistorySimulation.Seeds(),
                         new MoveSimulation.Seeds(),
                         new StandbySimulation.Seeds(),

@@ -71,6 +71,12 @@ final class World implements Clock {
     /** The processes, by name, that a story has cut off from the database. */
     final Set<String> cutOff = new HashSet<>();
 
+    /** Whether clients stop at times. If not, every scope counts as in use. */
+    boolean fitfulClients;
+
+    /** Whether an agent runs that would forget which times of a rewind can be read. */
+    boolean hasOlderAgent;
+
     /** The store serves reads and takes no writes. */
     boolean storeFull;
     /** The keys that a sweep has deleted. Only the first world of a run is told. */

@@ -33,6 +33,8 @@ public record Bulletin(
         boolean hasDoubt) {
     /** Whether it holds all of a batch, and has repeated part of that. Another batch may have had another builder. */
     public boolean hasChecked(BitSet batch) {
-        return !hasDoubt && BitSet.valueOf(checked).intersects(batch) && !BitSet.valueOf(needs).intersects(batch);
+        return !hasDoubt
+                && BitSet.valueOf(checked).intersects(batch)
+                && !BitSet.valueOf(needs).intersects(batch);
     }
 }

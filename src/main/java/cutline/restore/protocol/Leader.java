@@ -156,7 +156,8 @@ public final class Leader {
     }
 
     private void enterBlocking(boolean blocking) {
-        boolean postponed = blocking && !route.blocksWrites() && route.canPostponeBlock(dispatcher);
+        boolean postponed =
+                blocking && !route.blocksWrites() && route.canPostponeBlock(dispatcher) && !hidesRewoundTimes();
         if (blocking && !route.blocksWrites()) {
             heldLease.post("clients are writing to " + scope() + ", so user writes will be blocked for the "
                     + (postponed ? "last round" : "switch"));
@@ -184,8 +185,14 @@ public final class Leader {
         return state().canLeaveMixture()
                 && !state().block().isDue()
                 && (!scope().isOneCollection()
+                        || hidesRewoundTimes()
                         || (WayBack.isWanted(state())
                                 && writableHistory.get().archive().isPresent()));
+    }
+
+    private boolean hidesRewoundTimes() {
+        return state().request().method() == Request.Method.REWIND
+                && !RewoundTimes.willBeReadable(control, state().operation());
     }
 
     private boolean blockedByOperator() {
@@ -310,6 +317,7 @@ public final class Leader {
                 cleanAt,
                 route.remarks(),
                 proved.lostWrite(),
+                state().hasRewoundAmongClients() && !hidesRewoundTimes(),
                 plan.stream().anyMatch(swap -> swap.outgoing() != null));
         leadership.advance(state -> state.switched(cleanAt, remarks, inexact));
     }

@@ -21,9 +21,17 @@ final class Remarks {
 
     private Remarks() {}
 
-    /** @param lostWrite a write that came after the time for undoing, and was discarded */
+    /**
+     * @param lostWrite a write that came after the time for undoing, and was discarded
+     * @param readable whether it rewound among clients, at times that are served
+     */
     static String onSuccess(
-            State state, ClusterTime cleanAt, List<String> ofRoute, Optional<String> lostWrite, boolean replacedAny) {
+            State state,
+            ClusterTime cleanAt,
+            List<String> ofRoute,
+            Optional<String> lostWrite,
+            boolean readable,
+            boolean replacedAny) {
         ClusterTime blockedAt =
                 state.undoAt().orElse(Objects.requireNonNull(state.block().at()));
         List<String> remarks = new ArrayList<>(ofRoute);
@@ -46,7 +54,7 @@ final class Remarks {
                         : replacedAny
                                 ? "The moment just before it was not confirmed as restorable."
                                 : "It replaced no collection.");
-        if (lostWrite.isPresent() && state.hasRewoundAmongClients()) {
+        if (lostWrite.isPresent() && readable) {
             remarks.add("What clients wrote while it rewound is at the times up to "
                     + Objects.requireNonNull(state.frozen()).at() + ", which 'history' lists, and only "
                     + DirtySpan.READERS + " reach.");

@@ -65,7 +65,8 @@ public final class RestoreFinisher {
         return target.closeTicket(state.operation()).map(undoAt -> {
             State timed = state.with(state.block().at(undoAt));
             ClusterTime cleanAt = target.leadingTime();
-            return timed.switched(cleanAt, Remarks.onSuccess(timed, cleanAt, List.of(), Optional.empty(), true), null);
+            return timed.switched(
+                    cleanAt, Remarks.onSuccess(timed, cleanAt, List.of(), Optional.empty(), false, true), null);
         });
     }
 
