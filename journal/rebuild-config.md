@@ -49,6 +49,10 @@ The same trial saw a config shard and a copy of the store refused.
 No write was lost, no shard was copied, and the history was exact. **Both runs broke `COMPLETES` in the next step:** that restore had not ended after 6 minutes of random faults, at a load average of 200 to 300 on 32 cores.
 Its holders kept timing out and being replaced. My guess was the new group's default election timeout, so the step now puts the old settings back, but the second run failed alike. So did a control with a backup in place of the rebuild, at the same load, so the rebuild is not the cause. None has run on a quiet machine.
 
+The logs of those three runs were not kept, and **the cause is unknown.** The control was repeated three times on e6a50a23, at a load average of 90 to 280, with no violation.
+`auto` chose a rewind, which took 162, 165 and 164 s from its first holder to its end. It took 164 s on de612f54, before that day's changes. This seed's faults set the time:
+they stop the router four times and the store once, and the restore has six or seven leaders. With `--opening hourly,load,files`, the load took 78 s and the files 88 s. `rebuild_config` was not run again.
+
 ## Time
 
 `scripts/test --only ConfigRebuildBenchmark` has 300,000 ranges on two shards, with logins, MongoDB 8.0 and one member in each group. A range moves in the lost seconds, so all ranges come from a shard.
