@@ -12,7 +12,7 @@ Neither of the first two was built.
 
 - The leading group's compactor does it, on a thread of its own. It locks the runs that the manifests name, and not the folder.
 - Bases alone cannot be found or opened. So it also locks the newest version of each top-level record, the `encryption` mark and the first ledger, and does so again when any but the ledger changes.
-  A reader looks among the kept backups only below the floor, so the ledger is locked again when the floor passes one.
+  A reader looks among the kept backups only below the floor, or where a whole log is gone, so the ledger is locked again when the floor passes one.
 - An erasure is locked only as long as the backups that have its document, as an id may name a person.
 - S3 refuses a shorter date, and the bucket's default may be the longer one. So each lock is read first.
 - What is locked is noted in the control tables and not in the store. A note in the store would travel with `copy` into a bucket where it is false. Without the note the agents only lock it all again.

@@ -609,3 +609,4 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A rewind took back writes at times that nobody could read](rewind-takes-back-unreadable-writes.md)
 - [The simulation excused too much of a partial rewind](simulation-excused-partial-rewinds.md)
 - [One early repeat let a member skip those of every later batch](one-repeat-vouched-for-every-batch.md)
+- [The newest kept backup was never locked](newest-kept-backup-unlocked.md)

@@ -255,11 +255,17 @@ public final class ArchiveView {
         return kept.get();
     }
 
-    /** The kept backups that have left the window, oldest first. */
+    /** The kept backups that have left the window, oldest first. A wipe that spared only locked objects leaves no window. */
     public List<KeptBackup> keptBelowFloor() {
         return kept().written().stream()
-                .filter(backup -> backup.time().isBefore(ledger.floor()))
+                .filter(backup -> backup.time().isBefore(ledger.floor()) || hasOutlivedALog(backup))
                 .toList();
+    }
+
+    private boolean hasOutlivedALog(KeptBackup backup) {
+        return groups().stream()
+                .anyMatch(group -> group.log().epochs().isEmpty()
+                        && backup.baseOf(group.group()).isPresent());
     }
 
     /** The one time of each kept backup that is not withdrawn, and then the window. */
@@ -301,7 +307,7 @@ public final class ArchiveView {
     /** The groups that count at {@code time}, the leading one first. Refuses a time that cannot be restored. */
     public List<GroupView> groupsAt(ClusterTime time) {
         archive.wrongTimes().requireMeaningful(time, () -> this);
-        Optional<KeptBackup> keptThen = time.isBefore(ledger.floor())
+        Optional<KeptBackup> keptThen = time.isBefore(ledger.floor()) || !window().contains(time)
                 ? offeredKept().filter(backup -> backup.time().equals(time)).findAny()
                 : Optional.empty();
         if (keptThen.isEmpty() && !window().contains(time)) {

@@ -204,9 +204,9 @@ public final class GroupView {
         return new Coverage(group, log.epochs().stream().map(Epoch::extended).toList(), bases());
     }
 
-    /** The base that is all there is of {@code time}, if that is a kept backup's and below the floor. */
+    /** The base that is all there is of {@code time}, if that is a kept backup's and below the floor, or the whole log is gone. */
     public Optional<Base> keptBaseAt(ClusterTime time) {
-        return time.isBefore(floor)
+        return time.isBefore(floor) || log.epochs().isEmpty()
                 ? kept.get().writtenAt(time).flatMap(backup -> backup.baseOf(group))
                 : Optional.empty();
     }

@@ -103,8 +103,16 @@ final class ListCommand implements Runnable {
                 ledger.undecided().stream().map(id -> Outcomes.json(id, undecided, null, null, 0, 0));
         Stream<BsonDocument> ended = Stream.concat(
                 view.keptBelowFloor().stream().map(backup -> StatusJson.backup(backup, view.kept())),
-                ledger.unexpired().stream().map(StatusJson::backup));
+                inTheLog(view).stream().map(StatusJson::backup));
         return Json.object("backups", Stream.concat(ended, running).toList(), "restorable", StatusJson.spans(spans));
+    }
+
+    /** The ledger still has a kept backup that outlived the log. */
+    private static List<Outcome> inTheLog(ArchiveView view) {
+        List<String> kept = view.keptBelowFloor().stream().map(KeptBackup::id).toList();
+        return view.ledger().unexpired().stream()
+                .filter(backup -> !kept.contains(backup.id()))
+                .toList();
     }
 
     private static String backups(ArchiveView view, String undecided) {
@@ -122,7 +130,7 @@ final class ListCommand implements Runnable {
                     Units.bytes(kept.storedBytes()),
                     remarks(kept.outcome(), "", Optional.of(view.kept().expiryOf(kept))));
         }
-        for (Outcome backup : ledger.unexpired()) {
+        for (Outcome backup : inTheLog(view)) {
             ClusterTime time = backup.time();
             if (time == null) {
                 table.row(backup.id(), "failed", null, null, backup.reason());

@@ -7,6 +7,7 @@ import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.compaction.Duties.Duty;
+import cutline.control.Goals;
 import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.control.Settings;
@@ -162,7 +163,8 @@ public final class CompactionJob implements Job {
                             ? new StoredRetention(context.control(), archive)
                                     .lengthen(settings())
                                     .retain()
-                            : retain());
+                            : retain(),
+                    context.group().leads() && Goals.of(context.control()).locksKept());
             if (round == Retention.Round.FINISHED) {
                 check.noteGarbageGone();
             }

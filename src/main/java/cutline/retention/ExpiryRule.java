@@ -35,8 +35,17 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Records what is no longer kept. It deletes nothing, and anyone may run it at any time. */
-public record ExpiryRule(Archive archive, Duration retain) {
+/**
+ * Records what is no longer kept. It deletes nothing, and anyone may run it at any time.
+ *
+ * @param locksKept a backup then gets its own bases by its age, even while the floor stays below it, as under the newest backup.
+ *     Only those bases can be locked, and the bucket's default lock on the log runs out
+ */
+public record ExpiryRule(Archive archive, Duration retain, boolean locksKept) {
+    public ExpiryRule(Archive archive, Duration retain) {
+        this(archive, retain, false);
+    }
+
     /** Raises the floor, and takes the backups and images that nothing above it needs out of the ledger. */
     public LedgerState apply() {
         return apply(_ -> {}, () -> {});
@@ -205,7 +214,7 @@ public record ExpiryRule(Archive archive, Duration retain) {
                 .filter(heeded)
                 .map(Pin::time)
                 .reduce(byAge.min(lastGood.get()), ClusterTime::min);
-        return Optional.of(new Keeping(view, highest, Instant.ofEpochSecond(present)));
+        return Optional.of(new Keeping(view, highest, locksKept ? byAge : highest, Instant.ofEpochSecond(present)));
     }
 
     /** The window then shows too little to go by. A removed shard's lost log never comes back, so that holds nothing up. */

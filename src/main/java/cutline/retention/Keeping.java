@@ -21,8 +21,9 @@ import java.util.stream.Stream;
  * stored for a time that the log still gives. The floor then waits until its bases are written.
  *
  * @param nextFloor where the floor would go
+ * @param dueBefore backups before it are chosen. It is {@code nextFloor}, or later if they are to be locked
  */
-record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
+record Keeping(ArchiveView view, ClusterTime nextFloor, ClusterTime dueBefore, Instant now) {
     /** It reads nothing more, and counts no base that {@code list} lacks. */
     KeptList next(KeptList list) {
         KeptList current = list.asOf(now);
@@ -36,7 +37,7 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
 
     /** As high as the floor may go. The next backup to be kept can need the log from before its time. */
     ClusterTime floor() {
-        return new Keeping(view, ClusterTime.MAX, now)
+        return new Keeping(view, ClusterTime.MAX, ClusterTime.MAX, now)
                 .next(view.kept()).unwritten().stream()
                         .limit(1)
                         .map(backup -> UnfinishedDrops.earliestNeededBy(view, backup))
@@ -84,7 +85,7 @@ record Keeping(ArchiveView view, ClusterTime nextFloor, Instant now) {
     private KeptList considering(KeptList list, Outcome outcome) {
         ClusterTime time = outcome.time();
         if (time == null
-                || !time.isBefore(nextFloor)
+                || !time.isBefore(dueBefore)
                 || hasHadItsTurn(list, outcome, time)
                 || !canKeep(outcome, time)) {
             return list;

@@ -65,12 +65,16 @@ public final class Retention {
         this.pace = DeletePace.ofAgent(sleep);
     }
 
-    /** What was due stays so if this throws. */
     public Round round(Duration retain) {
+        return round(retain, false);
+    }
+
+    /** What was due stays so if this throws. See {@link ExpiryRule} for {@code locksKept}. */
+    public Round round(Duration retain, boolean locksKept) {
         Set<Group> toSweep = new LinkedHashSet<>(found.keySet());
         toSweep.add(group);
         if (group.leads()) {
-            toSweep.addAll(expire(new ExpiryRule(archive, retain)));
+            toSweep.addAll(expire(new ExpiryRule(archive, retain, locksKept)));
         }
         if (!unfinished.isEmpty()) {
             toSweep.retainAll(unfinished);

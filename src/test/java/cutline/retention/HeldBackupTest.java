@@ -31,6 +31,7 @@ import cutline.run.Runs;
 import cutline.run.Version;
 import cutline.selfcheck.DamageSearch;
 import cutline.store.MemoryStore;
+import cutline.store.ObjectStore.Listed;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -64,6 +65,26 @@ class HeldBackupTest {
 
         passDays(11);
         assertThat(archive.view().kept().backups()).isEmpty();
+    }
+
+    @Test
+    void underLocksTheNewestGetsItsBasesAndIsReadFromThemAlone() {
+        group.advance(10 * 86_400, 20);
+        compactor.settle();
+        assertThat(archive.view().kept().backups()).as("without locks").isEmpty();
+
+        ExpiryRule locking = new ExpiryRule(archive, Duration.ofDays(7), true);
+        locking.apply();
+        compactor.settle();
+        assertThat(locking.apply().floor()).isLessThanOrEqualTo(held);
+        archive.store().list("groups/", Integer.MAX_VALUE).stream()
+                .map(Listed::key)
+                .filter(key -> !key.contains("/kept/held/"))
+                .forEach(archive.store()::delete);
+
+        assertThat(archive.view().restorable()).containsExactly(new Span(held, held));
+        group.assertExact(
+                Iterables.getOnlyElement(archive.view().groupsAt(held)).sourcesAt(held));
     }
 
     @Test

@@ -91,8 +91,9 @@ class LockedBackupIT {
         String kept = cli.json("backup").getString("id");
         people.deleteOne(new Document("_id", 2));
         people.insertOne(new Document("_id", 3));
-        cli.json("backup");
+        // It is the newest backup, so the floor cannot pass it.
         awaitLockedFor(kept, 29);
+        cli.json("backup");
         cli.json("forget", "shop.people", "--id", "2", "--yes");
 
         cli.json("init", "--keep-daily", "60d");
