@@ -28,7 +28,7 @@ An insert into the oplog gets an `_id`, which changes the entry's hash. A log th
 ## What was tested
 
 `MemberRebuildIT` kills the agent during the build, under transactions, migrations, pre-images, a capped collection and a time series, with logins. It compares every table of every database with the primary's, and then makes the member primary.
-`scripts/check --opening rebuild_member` does it under the usual clients, with a random fault. It has run once, on seed 2 with 8.0, with no violation. The test has passed on 8.0 and 8.3.
+`scripts/check --opening rebuild_member` does it under the usual clients, with a random fault. It has run once, on seed 2 with 8.0, with no violation. The test has passed on 7.0, 8.0 and 8.3.
 
 ## What remains
 
