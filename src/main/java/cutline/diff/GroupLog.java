@@ -57,7 +57,7 @@ public final class GroupLog {
         }
     }
 
-    GroupLog(RunReader reader, GroupView view, Span span, Supplier<GroupAt> start) {
+    public GroupLog(RunReader reader, GroupView view, Span span, Supplier<GroupAt> start) {
         this.reader = reader;
         this.group = view.group();
         this.view = view;
@@ -160,7 +160,7 @@ public final class GroupLog {
     }
 
     /** Those that had one of these names. */
-    List<UUID> named(Set<String> namespaces) {
+    public List<UUID> named(Set<String> namespaces) {
         return collections()
                 .filter(entry -> namespaces.contains(entry.namespace()))
                 .map(CatalogEntry::uuid)
@@ -172,7 +172,7 @@ public final class GroupLog {
      * The states of the changed documents of one of the cluster's own tables, starting with those at the span's start. It
      * holds their keys in memory.
      */
-    Cursor<Fold.State> states(UUID table) {
+    public Cursor<Fold.State> states(UUID table) {
         KeyRange range = KeyRange.of(table);
         List<Key> changed = new ArrayList<>();
         try (Cursor<Version> versions = versions(range)) {

@@ -68,6 +68,7 @@ public final class BuildMessages {
         static Report of(BuildProgress progress, Throwable thrown) {
             return switch (thrown) {
                 case Refused refused -> new Report(progress, End.REFUSED, String.valueOf(refused.getMessage()));
+                case DuplicateInIndex twice -> new Report(progress, End.DUPLICATE, String.valueOf(twice.getMessage()));
                 case Failure failure -> new Report(progress, End.FAILED, String.valueOf(failure.getMessage()));
                 case RuntimeException defect
                 when Defects.isOne(defect) -> new Report(progress, End.INTERRUPTED, Defects.describe(defect));
@@ -80,6 +81,7 @@ public final class BuildMessages {
         DONE,
         REFUSED,
         FAILED,
+        DUPLICATE,
         /** Starting again may mend it. */
         INTERRUPTED
     }

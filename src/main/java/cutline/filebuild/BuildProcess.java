@@ -150,6 +150,7 @@ public final class BuildProcess implements AutoCloseable {
                 case DONE -> Optional.of(BuiltFiles.read(folder).orElseThrow());
                 case REFUSED -> throw new Refused(last.reason());
                 case FAILED -> throw new Failure(last.reason());
+                case DUPLICATE -> throw new DuplicateInIndex(last.reason());
                 case INTERRUPTED -> throw new IllegalStateException("it met " + last.reason());
                 case null -> throw new IllegalStateException(causeOfDeath(process.waitFor()));
             };

@@ -11,7 +11,8 @@ public final class Duplicates {
     static Failure inIndex(String collection, IndexSpec index) {
         return index.isId()
                 ? onTwoShards(collection)
-                : new Failure("E11000 duplicate key error collection: " + collection + " index: " + index.name());
+                : new DuplicateInIndex(
+                        "E11000 duplicate key error collection: " + collection + " index: " + index.name());
     }
 
     public static Refused onTwoShards(String collection) {

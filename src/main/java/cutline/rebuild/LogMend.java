@@ -8,6 +8,7 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
+import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
@@ -15,7 +16,9 @@ import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.chain.ChainWriter;
 import cutline.control.Control;
+import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Fold;
 import cutline.fold.Folded;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt;
@@ -23,17 +26,22 @@ import cutline.past.ErasedDocuments;
 import cutline.past.FeatureVersions;
 import cutline.past.GroupAt;
 import cutline.past.StoredGroups;
+import cutline.restore.schema.Views;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -111,8 +119,27 @@ final class LogMend {
 
     /** Those of the lost seconds. A rebuild that was cancelled has taken them before, and this one takes them again. */
     List<ArrivedRange> arrivedAfter(ClusterTime lostAfter) {
-        StoredRouting before = StoredRouting.of(healthy(Group.CONFIG_SHARD, lostAfter));
-        return ArrivedRange.allIn(healthy(Group.CONFIG_SHARD, first.time()), shard, lostAfter, before);
+        Arrivals arrivals = new Arrivals(StoredRouting.of(healthy(Group.CONFIG_SHARD, first.time())));
+        chunksSince(lostAfter)
+                .forEach(chunk -> arrivals.replay(RawDocument.of(chunk).decode()));
+        return arrivals.at(shard, lostAfter);
+    }
+
+    /** Each that has changed, as it was then and after each write, oldest first. */
+    private List<byte[]> chunksSince(ClusterTime lostAfter) {
+        GroupView config = stored.view(Group.CONFIG_SHARD);
+        if (!config.isLogWhole(lostAfter, first.time())) {
+            throw Rebuilds.beyondRebuild("the config group's log has had a gap since that of " + shard + " ends");
+        }
+        GroupAt then = stored.at(Group.CONFIG_SHARD, lostAfter);
+        GroupLog log =
+                new GroupLog(new RunReader(archive.store()), config, new Span(lostAfter, first.time()), () -> then);
+        return log.named(Set.of(StoredRouting.CHUNKS)).stream()
+                .flatMap(table -> log.states(table).toList().stream())
+                .sorted(Comparator.comparing((Fold.State state) -> state.cause().time())
+                        .thenComparingLong(state -> state.cause().ordinal()))
+                .flatMap(state -> Stream.ofNullable(state.document()))
+                .toList();
     }
 
     /** The documents of {@code group} that have been erased since {@code since}, as a bucket that was put back lacks their deletes. */
@@ -134,8 +161,9 @@ final class LogMend {
         requireNothingUnderWay(own, config);
         StoredRouting before = StoredRouting.of(healthy(Group.CONFIG_SHARD, own.time()));
         StoredRouting now = StoredRouting.of(config);
+        List<ArrivedRange> arrived = arrivedAfter(lostAfter);
         Map<UUID, CatalogEntry> today = new MissedDefinitions(
-                        shard, before, now, catalogsAt(own.time()), catalogsAt(first.time()))
+                        shard, before, now, arrived, catalogsAt(own.time()), catalogsAt(first.time()))
                 .applyTo(own.catalog());
 
         own.catalog().stream()
@@ -148,13 +176,35 @@ final class LogMend {
                 changes.add(version(entry.key(), kind, entry.toBytes()));
             }
         }
+        followViews(own, today, changes);
         erasedIn(own, erasures, lostAfter).forEach(key -> changes.add(version(key, Version.Kind.DELETE, NO_BODY)));
 
-        for (ArrivedRange range : arrivedAfter(lostAfter)) {
+        for (ArrivedRange range : arrived) {
             CatalogEntry entry = today.get(range.collection());
             CollectionAt.Sharding sharding = now.collections().get(range.collection());
             if (entry != null && sharding != null) {
                 takeFromDonor(range, sharding.key(), erasedFrom(entry, erasures, lostAfter), changes);
+            }
+        }
+    }
+
+    private void followViews(GroupAt own, Map<UUID, CatalogEntry> today, Sorter changes) {
+        MissedViews views = new MissedViews(own.catalog(), today);
+        for (CatalogEntry table : own.catalog()) {
+            if (!table.name().equals(Views.TABLE) || !today.containsKey(table.uuid())) {
+                continue;
+            }
+            for (Folded row : own.documents(KeyRange.of(table.uuid())).toList()) {
+                BsonDocument view = RawDocument.of(row.bytes()).decode();
+                Optional<BsonDocument> followed = views.follow(view);
+                if (followed.isEmpty()) {
+                    changes.add(version(row.key(), Version.Kind.DELETE, NO_BODY));
+                } else if (!followed.get().equals(view)) {
+                    changes.add(version(
+                            row.key(),
+                            Version.Kind.REPLACE,
+                            RawDocument.of(followed.get()).copy()));
+                }
             }
         }
     }

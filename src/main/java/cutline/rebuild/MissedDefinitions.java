@@ -1,25 +1,30 @@
 package cutline.rebuild;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 
 /**
  * Works out the collections that a lost shard must have today. In its lost seconds it may have taken part in commands that
@@ -32,8 +37,12 @@ record MissedDefinitions(
         String shard,
         StoredRouting before,
         StoredRouting now,
+        List<ArrivedRange> arrived,
         Function<String, Map<UUID, CatalogEntry>> catalogBefore,
         Function<String, Map<UUID, CatalogEntry>> catalogNow) {
+
+    private static final String SERIES = "timeseriesFields";
+    private static final String UNSPLITTABLE = "unsplittable";
 
     /** @throws Refused if documents came to the shard in a way that the store cannot repeat */
     Map<UUID, CatalogEntry> applyTo(List<CatalogEntry> stored) {
@@ -72,7 +81,7 @@ record MissedDefinitions(
             if (Namespaces.isResharding(entry.namespace())) {
                 throw cannotFollow(StoredRouting.nameOf(listed) + " was resharded or moved");
             }
-            return Optional.of(withPeersChanges(entry, listed));
+            return Optional.of(fitted(withPeersChanges(entry, listed), listed));
         }
         boolean isGone = entry.isTemporary()
                 || Namespaces.isResharding(entry.namespace())
@@ -86,13 +95,16 @@ record MissedDefinitions(
     private CatalogEntry withPeersChanges(CatalogEntry own, CollectionAt.Sharding listed) {
         BsonDocument options = own.options();
         List<BsonDocument> indexes = new ArrayList<>(own.indexes());
-        Optional<String> peer = peers(listed).findFirst();
-        CatalogEntry then =
-                peer.map(catalogBefore).map(all -> all.get(own.uuid())).orElse(null);
-        CatalogEntry today =
-                peer.map(catalogNow).map(all -> all.get(own.uuid())).orElse(null);
-        if (then != null && today != null) {
-            if (!own.isExcluded() && !withoutMark(then).equals(withoutMark(today))) {
+        Optional<String> peer = peers(own.uuid(), listed)
+                .filter(other -> catalogNow.apply(other).containsKey(own.uuid()))
+                .findFirst();
+        if (peer.isPresent()) {
+            CatalogEntry then = earlierOf(peer.get(), own, listed);
+            CatalogEntry today =
+                    Objects.requireNonNull(catalogNow.apply(peer.get()).get(own.uuid()));
+            // A migration brings indexes, but leaves the options of a collection that is there.
+            CatalogEntry itsEarlier = catalogBefore.apply(peer.get()).getOrDefault(own.uuid(), then);
+            if (!own.isExcluded() && !withoutMark(itsEarlier).equals(withoutMark(today))) {
                 options = withoutMark(today);
             }
             Set<String> changed =
@@ -107,6 +119,55 @@ record MissedDefinitions(
 
         Name name = StoredRouting.nameOf(listed);
         return new CatalogEntry(name.db(), name.collection(), own.uuid(), options, indexes);
+    }
+
+    /**
+     * What the definition on {@code peer} has developed from. A shard without a range misses changes, and takes its donor's
+     * indexes with its first.
+     */
+    private CatalogEntry earlierOf(String peer, CatalogEntry own, CollectionAt.Sharding listed) {
+        List<String> owners = ownersBefore(own.uuid(), listed);
+        if (!owners.contains(shard) && listed.chunks().shards().contains(shard)) {
+            return own;
+        }
+        boolean hasJoined =
+                !owners.contains(peer) && holders(own.uuid(), listed).anyMatch(peer::equals);
+        return (hasJoined ? owners.stream().filter(other -> !other.equals(shard)) : Stream.of(peer))
+                .flatMap(other -> Stream.ofNullable(catalogBefore.apply(other).get(own.uuid())))
+                .findFirst()
+                .orElse(own);
+    }
+
+    /** The routing is the only witness of a command that no other shard took part in. */
+    private CatalogEntry fitted(CatalogEntry entry, CollectionAt.Sharding listed) {
+        if (!listed.chunks().shards().contains(shard)) {
+            return entry;
+        }
+        BsonDocument earlier = Optional.ofNullable(before.collections().get(entry.uuid()))
+                .map(CollectionAt.Sharding::config)
+                .orElseGet(BsonDocument::new);
+        Predicate<String> hasChanged =
+                field -> !Objects.equals(earlier.get(field), listed.config().get(field));
+        Name name = StoredRouting.nameOf(listed).visible();
+        if (hasChanged.test(SERIES) && !hasBucketsOf(listed, entry)) {
+            throw cannotFollow("the time series " + name + " was given other buckets");
+        }
+        if (Fields.flag(listed.config(), UNSPLITTABLE, false)
+                || Stream.of("key", "unique", UNSPLITTABLE).noneMatch(hasChanged)) {
+            return entry;
+        }
+        KeyIndexes key = new KeyIndexes(listed);
+        if (!key.isServedBy(entry) && (entry.isTimeSeries() || entry.options().containsKey("collation"))) {
+            throw cannotFollow(name + ", which has buckets or a collation, got its shard key's index");
+        }
+        return key.fitted(entry);
+    }
+
+    private static boolean hasBucketsOf(CollectionAt.Sharding listed, CatalogEntry entry) {
+        BsonDocument routed = listed.config().getDocument(SERIES, new BsonDocument());
+        BsonDocument own = entry.options().getDocument("timeseries", new BsonDocument());
+        String size = routed.containsKey("granularity") ? "granularity" : "bucketMaxSpanSeconds";
+        return !routed.containsKey(size) || Definitions.sameValue(routed.get(size), own.get(size, BsonNull.VALUE));
     }
 
     /** Each shard's log says for itself whether it has left documents out. */
@@ -128,10 +189,10 @@ record MissedDefinitions(
         if (isNew && hadAnother(name, uuid)) {
             throw cannotFollow(name + " was resharded, moved or made again");
         }
-        if (isNew && listed.config().containsKey("timeseriesFields") && isPrimary(now, name.db())) {
+        if (isNew && listed.config().containsKey(SERIES) && isPrimary(now, name.db())) {
             throw cannotFollow("the time series " + name.visible() + " was created");
         }
-        return peers(listed)
+        return peers(uuid, listed)
                 .flatMap(peer -> Stream.ofNullable(catalogNow.apply(peer).get(uuid)))
                 .findFirst()
                 .orElseGet(() -> fromRouting(uuid, listed));
@@ -152,27 +213,35 @@ record MissedDefinitions(
             throw cannotFollow(name + " was created with a collation");
         }
         BsonDocument id = Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
-        String keyName = listed.key().entrySet().stream()
-                .map(field -> field.getKey() + (field.getValue().isString() ? "_hashed" : "_1"))
-                .collect(Collectors.joining("_"));
-        BsonDocument key = Fields.of("v", 2, "key", listed.key(), "name", keyName);
-        if (listed.unique()) {
-            key.put("unique", BsonBoolean.TRUE);
-        }
-        return new CatalogEntry(
-                name.db(),
-                name.collection(),
-                uuid,
-                new BsonDocument(),
-                keyName.equals("_id_1") ? List.of(id) : List.of(id, key));
+        return new KeyIndexes(listed)
+                .fitted(new CatalogEntry(name.db(), name.collection(), uuid, new BsonDocument(), List.of(id)));
     }
 
-    /** The healthy shards that have it, owners first. */
-    private Stream<String> peers(CollectionAt.Sharding listed) {
-        return Stream.concat(
-                        listed.chunks().shards().stream(),
+    /** The healthy shards that may have it, the best witness first: one that has owned some of it throughout. */
+    private Stream<String> peers(UUID uuid, CollectionAt.Sharding listed) {
+        return Streams.concat(
+                        listed.chunks().shards().stream().filter(ownersBefore(uuid, listed)::contains),
+                        holders(uuid, listed),
                         now.primaryShard(StoredRouting.nameOf(listed).db()).stream())
                 .filter(other -> !other.equals(shard));
+    }
+
+    /** Today's owners, and then those that gave the lost shard a range, latest first. */
+    private Stream<String> holders(UUID uuid, CollectionAt.Sharding listed) {
+        return Stream.concat(
+                listed.chunks().shards().stream(),
+                arrived.stream()
+                        .filter(range -> range.collection().equals(uuid))
+                        .sorted(Comparator.comparing(ArrivedRange::at).reversed())
+                        .map(ArrivedRange::donor));
+    }
+
+    private List<String> ownersBefore(UUID uuid, CollectionAt.Sharding listed) {
+        CollectionAt.Sharding then = before.collections().get(uuid);
+        return then != null
+                ? then.chunks().shards()
+                : before.primaryShard(StoredRouting.nameOf(listed).db()).stream()
+                        .toList();
     }
 
     private boolean isPrimary(StoredRouting routing, String db) {

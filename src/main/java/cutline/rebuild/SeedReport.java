@@ -15,7 +15,12 @@ public record SeedReport(String host, Stage stage, String text, long bytesDone, 
         COMPLETE,
         /** It has also read every block back. */
         READY,
-        FAILED;
+        FAILED,
+        REFUSED;
+
+        boolean hasGivenUp() {
+            return this == FAILED || this == REFUSED;
+        }
 
         boolean hasFolder() {
             return this == COMPLETE || this == READY;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
 /** The leader's waits for the members. A majority must come through each, and a minority is waited for only so long. */
@@ -153,12 +154,16 @@ record SeedWatch(RebuildRows rows, HeldLease lease, Clock clock) {
     }
 
     private void requireEnoughLeft(RebuildState state, Function<String, Failure> failure) {
-        List<String> failed = rows.recentReports().stream()
-                .filter(report -> report.stage() == SeedReport.Stage.FAILED)
-                .map(report -> report.host() + ": " + report.text())
+        List<SeedReport> failed = rows.recentReports().stream()
+                .filter(report -> report.stage().hasGivenUp())
                 .toList();
         if (state.hosts().size() - failed.size() < state.majority()) {
-            throw failure.apply("too few members can take files (" + String.join("; ", failed) + ")");
+            String why = failed.stream()
+                    .map(report -> report.host() + ": " + report.text())
+                    .collect(Collectors.joining("; ", "too few members can take files (", ")"));
+            throw failed.stream().allMatch(report -> report.stage() == SeedReport.Stage.REFUSED)
+                    ? new Refused(why)
+                    : failure.apply(why);
         }
     }
 

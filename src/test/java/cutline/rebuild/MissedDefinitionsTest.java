@@ -3,7 +3,6 @@ package cutline.rebuild;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
@@ -12,14 +11,14 @@ import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.past.ChunkTable;
 import cutline.past.CollectionAt;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.bson.BsonArray;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonMaxKey;
@@ -30,12 +29,12 @@ import org.junit.jupiter.api.Test;
 
 /** What the other groups remember of commands in the seconds that the shard "lost" has no log of. */
 class MissedDefinitionsTest {
-    private static final UUID FIRST = new UUID(1, 1);
+    static final UUID FIRST = new UUID(1, 1);
     private static final UUID SECOND = new UUID(1, 2);
-    private static final ClusterTime LOG_END = ClusterTime.of(100, 0);
 
     private final Map<UUID, CatalogEntry> peerBefore = new HashMap<>();
     private final Map<UUID, CatalogEntry> peerNow = new HashMap<>();
+    private final List<ArrivedRange> arrived = new ArrayList<>();
 
     @Test
     void onlyWhatChangedOnAPeerIsTakenOver() {
@@ -89,31 +88,73 @@ class MissedDefinitionsTest {
     }
 
     @Test
-    void aRangeComesFromTheLastShardToHaveHadIt() {
-        assertThat(arrival("lost", 130, "third", 120, "lost", 110, "peer", 5)
-                        .map(each -> each.donor() + each.at().seconds()))
-                .contains("third130");
-        assertThat(arrival("lost", 100, "peer", 5)).as("before its log ends").isEmpty();
-        assertThat(arrival("lost", 130)).as("merged, and its own before").isEmpty();
+    void aCollectionThatWasShardedThenGetsItsKeysIndexAndLosesThoseThatTheKeyForbids() {
+        CatalogEntry own = entry("a", FIRST, "k", "u", "other");
+        own.indexes().getLast().put("unique", BsonBoolean.TRUE);
+        StoredRouting now = routing("lost", 1, Map.of(FIRST, "a"), "lost", "lost", "{unique: true}");
+
+        assertThat(today(routing("lost", 1, Map.of()), now, own))
+                .flatMap(CatalogEntry::indexes)
+                .map(spec -> CatalogEntry.indexName(spec) + " " + Fields.flag(spec, "unique", false))
+                .containsExactly("k_1 true", "other false");
     }
 
     @Test
-    void aMergeThatHidesAMigrationIsRefused() {
-        BsonDocument whole = chunk(new BsonMinKey(), new BsonMaxKey(), "lost").append("history", history("lost", 130));
-        assertThatThrownBy(() -> ArrivedRange.of(whole, "lost", LOG_END, routing("peer", 1, Map.of(FIRST, "a"))))
+    void aLongerKeyGetsItsIndexToo() {
+        assertThat(today(alone("{}"), alone("{key: {k: 1, n: 1}}"), entry("a", FIRST, "k")))
+                .flatMap(CatalogEntry::indexes)
+                .map(CatalogEntry::indexName)
+                .containsExactly("k", "k_1_n_1");
+    }
+
+    @Test
+    void withItsFirstRangeItTakesTheDonorsIndexes() {
+        peerBefore.put(FIRST, entry("a", FIRST, "k", "built"));
+        peerNow.putAll(peerBefore);
+        arrived.add(new ArrivedRange(FIRST, new BsonDocument(), new BsonDocument(), "peer", ClusterTime.MAX));
+
+        assertThat(today(
+                        routing("lost", 1, Map.of(FIRST, "a"), "peer", "peer", "{}"),
+                        alone("{}"),
+                        entry("a", FIRST, "k", "dropped")))
+                .containsExactly(entry("a", FIRST, "k", "built"));
+    }
+
+    @Test
+    void aPeerThatGotItsFirstRangeThenShowsWhatItHad() {
+        peerNow.put(FIRST, entry("a", FIRST, "k", "built"));
+
+        assertThat(today(alone("{}"), routing("lost", 1, Map.of(FIRST, "a")), entry("a", FIRST, "k", "dropped")))
+                .containsExactly(entry("a", FIRST, "k", "built"));
+    }
+
+    @Test
+    void aDefinitionThatOnlyTheRoutingHintsAtIsRefused() {
+        assertRefused(
+                "other buckets",
+                alone("{timeseriesFields: {granularity: 'seconds'}}"),
+                alone("{timeseriesFields: {granularity: 'hours'}}"),
+                withOptions("{timeseries: {granularity: 'seconds'}}"));
+        assertRefused(
+                "a collation", routing("lost", 1, Map.of()), alone("{}"), withOptions("{collation: {locale: 'fr'}}"));
+    }
+
+    @Test
+    void aViewThatACollectionHasReplacedIsRefused() {
+        MissedViews views = new MissedViews(List.of(), Map.of(FIRST, entry("a", FIRST)));
+        BsonDocument other = Fields.of("_id", "db.b", "viewOn", "c");
+
+        assertThat(views.follow(other)).contains(other);
+        assertThatThrownBy(() -> views.follow(Fields.of("_id", "db.a", "viewOn", "c")))
                 .isInstanceOf(Refused.class);
     }
 
-    private static Optional<ArrivedRange> arrival(Object... owners) {
-        BsonDocument chunk = chunk(new BsonInt32(0), new BsonMaxKey(), "lost").append("history", history(owners));
-        return ArrivedRange.of(chunk, "lost", LOG_END, routing("peer", 1, Map.of(FIRST, "a")));
+    private static CatalogEntry withOptions(String options) {
+        return new CatalogEntry("db", "a", FIRST, BsonDocument.parse(options), List.of());
     }
 
-    /** Pairs of a shard and a second, newest first. */
-    private static BsonArray history(Object... owners) {
-        return new BsonArray(Lists.transform(
-                Lists.partition(List.of(owners), 2),
-                pair -> Fields.of("shard", pair.getFirst(), "validAfter", new BsonTimestamp((int) pair.getLast(), 0))));
+    private static StoredRouting alone(String settings) {
+        return routing("lost", 1, Map.of(FIRST, "a"), "lost", "lost", settings);
     }
 
     private void assertRefused(String words, StoredRouting before, StoredRouting now, CatalogEntry... stored) {
@@ -123,7 +164,7 @@ class MissedDefinitionsTest {
     }
 
     private Collection<CatalogEntry> today(StoredRouting before, StoredRouting now, CatalogEntry... stored) {
-        return new MissedDefinitions("lost", before, now, _ -> peerBefore, _ -> peerNow)
+        return new MissedDefinitions("lost", before, now, arrived, _ -> peerBefore, _ -> peerNow)
                 .applyTo(List.of(stored))
                 .values();
     }
@@ -141,19 +182,30 @@ class MissedDefinitionsTest {
 
     /** In each collection the peer owns the negative keys. */
     private static StoredRouting routing(String primary, int identity, Map<UUID, String> sharded) {
+        return routing(primary, identity, sharded, "peer", "lost", "{}");
+    }
+
+    static StoredRouting routing(
+            String primary,
+            int identity,
+            Map<UUID, String> sharded,
+            String negative,
+            String positive,
+            String settings) {
         ChunkTable.Builder chunks = new ChunkTable.Builder();
-        chunks.add(RawDocument.of(chunk(new BsonMinKey(), new BsonInt32(0), "peer")));
-        chunks.add(RawDocument.of(chunk(new BsonInt32(0), new BsonMaxKey(), "lost")));
+        chunks.add(RawDocument.of(chunk(new BsonMinKey(), new BsonInt32(0), negative)));
+        chunks.add(RawDocument.of(chunk(new BsonInt32(0), new BsonMaxKey(), positive)));
         ChunkTable table = chunks.build().orElseThrow();
         return new StoredRouting(
                 Map.of("db", Fields.of("primary", primary, "version", Fields.of("uuid", identity))),
-                Maps.transformValues(
-                        sharded,
-                        name -> new CollectionAt.Sharding(
-                                Fields.of("_id", "db." + name, "key", Fields.of("k", 1)), table, List.of())));
+                Maps.transformValues(sharded, name -> {
+                    BsonDocument listed = Fields.of("_id", "db." + name, "key", Fields.of("k", 1));
+                    listed.putAll(BsonDocument.parse(settings));
+                    return new CollectionAt.Sharding(listed, table, List.of());
+                }));
     }
 
-    private static BsonDocument chunk(BsonValue min, BsonValue max, String shard) {
+    static BsonDocument chunk(BsonValue min, BsonValue max, String shard) {
         return Fields.of(
                 "uuid",
                 FIRST,

@@ -11,7 +11,9 @@ import com.mongodb.ReadPreference;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.cli.ExitStatus;
@@ -24,6 +26,7 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.mongo.Cluster;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +53,7 @@ class RebuildIT {
     private static final int ON_SECOND = 1100;
     private static final int ON_LOST = 2100;
     private static final int ALL = 3000;
+    private static final int FRESH = 300;
     private static final int READINGS = 50;
     private static final String REFUSE_COMMITS =
             "{failCommands: ['commitTransaction'], failInternalCommands: true, errorCode: 6}";
@@ -85,12 +89,29 @@ class RebuildIT {
                         .mapToObj(k -> new Document("k", k % 5).append("at", Instant.now()))
                         .toList());
         createOddCollections();
+        createWhatTheLostSecondsRedefine();
         if (Disaster.VERSION.startsWith("7.")) {
             site.collection("depot.capped").drop(); // The judge could not read it at a snapshot.
         }
         site.cluster().config().primary().admin(new Document("refreshLogicalSessionCacheNow", 1));
         site.sandbox().init("--exclude", "depot.cache");
         site.sandbox().cli().json("backup");
+    }
+
+    private static void createWhatTheLostSecondsRedefine() {
+        site.collection("shop.fresh")
+                .insertMany(IntStream.range(0, FRESH)
+                        .mapToObj(id -> new Document("_id", id))
+                        .toList());
+        site.cluster().client().getDatabase("depot").createCollection("keyed");
+        site.admin("{shardCollection: 'depot.away', key: {k: 1}}");
+        site.move("depot.away", 0, site.shard(1));
+        site.collection("depot.away").createIndex(Document.parse("{k: 1, u: 1}"), new IndexOptions().unique(true));
+        for (String name : List.of("coarser", "ended")) {
+            site.admin(
+                    "{shardCollection: 'depot.%s', key: {k: 'hashed'}, timeseries: {timeField: 'at', metaField: 'k'}}",
+                    name);
+        }
     }
 
     private static void createOddCollections() {
@@ -124,6 +145,7 @@ class RebuildIT {
         routersGetErrorsUntilItOpensAndTheResultListsWhatIsTorn();
         waiting.forEach(CompletableFuture::join);
         itHasWhatItLoggedAndWhatTheOthersRemember();
+        itsDefinitionsFollowTheLostSeconds();
         aRetryDoesNotApplyTwice();
         itTakesPartInMigrationsAndTheHistoryGoesOn();
     }
@@ -180,6 +202,8 @@ class RebuildIT {
         site.cluster()
                 .admin(Document.parse(
                         moveAndDelete.formatted(ON_LOST, site.lost().name())));
+        site.admin("{mergeChunks: 'shop.back', bounds: [{k: 2000}, {k: {$maxKey: 1}}]}");
+        redefine();
         site.admin(
                 "{moveChunk: 'annex.system.buckets.readings', find: {meta: 1}, to: '%s'}",
                 site.lost().name());
@@ -193,6 +217,47 @@ class RebuildIT {
         tornSession.commitTransaction();
         transfer("whole", ON_FIRST, ON_SECOND).commitTransaction();
         inLostSeconds = ClusterTime.of(new Judge(site.cluster().client()).time());
+    }
+
+    private static void redefine() {
+        site.admin("{shardCollection: 'shop.fresh', key: {_id: 1}}");
+        for (int id : List.of(200, 100)) {
+            site.admin("{split: 'shop.fresh', middle: {_id: %d}}", id);
+            site.admin(
+                    "{moveChunk: 'shop.fresh', find: {_id: %d}, to: '%s'}",
+                    id, site.lost().name());
+        }
+        site.admin("{mergeChunks: 'shop.fresh', bounds: [{_id: 100}, {_id: {$maxKey: 1}}]}");
+        site.admin("{shardCollection: 'depot.keyed', key: {k: 1}, unique: true}");
+        site.move("depot.away", 0, site.lost());
+        site.cluster()
+                .client()
+                .getDatabase("depot")
+                .runCommand(Document.parse("{collMod: 'coarser', timeseries: {granularity: 'hours'}}"));
+        site.collection("depot.ended").drop();
+    }
+
+    private static void itsDefinitionsFollowTheLostSeconds() {
+        assertThat(site.collection("shop.fresh").countDocuments()).isEqualTo(FRESH);
+        for (String unique : List.of("depot.keyed", "depot.away")) {
+            site.collection(unique).insertOne(Document.parse("{k: 1, u: 1}"));
+            assertThatThrownBy(() -> site.collection(unique).insertOne(Document.parse("{k: 1, u: 1}")))
+                    .hasMessageContaining("E11000");
+        }
+
+        MongoDatabase depot = site.cluster().client().getDatabase("depot");
+        assertThat(depot.listCollectionNames()).doesNotContain("ended");
+        Instant midnight = Instant.parse("2026-01-01T00:00:00Z");
+        depot.getCollection("coarser")
+                .insertMany(IntStream.range(0, 48)
+                        .mapToObj(hour -> new Document("k", 1).append("at", midnight.plus(Duration.ofHours(hour))))
+                        .toList());
+        // This one goes by the view on the primary shard.
+        assertThat(depot.getCollection("keyed")
+                        .aggregate(List.of(Aggregates.unionWith(
+                                "coarser",
+                                List.of(Aggregates.match(Filters.gte("at", midnight.plus(Duration.ofHours(12)))))))))
+                .hasSize(1 + 36);
     }
 
     private static void strandTransactionsAndMigration() {

@@ -66,7 +66,10 @@ final class SeedBuilds implements AutoCloseable {
             Throwable cause = running.exceptionNow();
             running = null;
             LOG.warn("the build of its member's data folder has failed", cause);
-            if (cause instanceof Refused || begun == MOST_BUILDS) {
+            if (cause instanceof Refused refused) {
+                throw refused;
+            }
+            if (begun == MOST_BUILDS) {
                 throw new Failure(Faults.describe(cause), cause);
             }
         }
@@ -93,7 +96,8 @@ final class SeedBuilds implements AutoCloseable {
     }
 
     void fail(Failure failure) {
-        report = new SeedReport(host, SeedReport.Stage.FAILED, String.valueOf(failure.getMessage()));
+        SeedReport.Stage stage = failure instanceof Refused ? SeedReport.Stage.REFUSED : SeedReport.Stage.FAILED;
+        report = new SeedReport(host, stage, String.valueOf(failure.getMessage()));
     }
 
     /** Returns once nothing more is written. */

@@ -5,16 +5,22 @@ import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.filebuild.DuplicateInIndex;
 import cutline.fold.CatalogEntry;
 import cutline.local.StepProgress;
 import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Failovers;
+import cutline.mongo.Rejected;
 import cutline.oplog.LoggedSessions;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import cutline.past.StoredGroups;
 import cutline.rebuild.RebuildRows;
+import cutline.rebuild.Rebuilds;
 import cutline.rebuild.SeedPlan;
 import cutline.rebuild.StaleDocuments;
 import cutline.rebuild.StoredRouting;
@@ -77,7 +83,17 @@ final class ShardSeed implements Seed {
                 deleteStale(server, store, catalog, routing);
                 writeOwnTables(server, stored, catalog, routing, awaitLastWrites());
             });
+        } catch (DuplicateInIndex twice) {
+            throw breaksUniqueIndex(twice);
+        } catch (Rejected rejected) {
+            throw rejected.code() == ErrorCodes.DUPLICATE_KEY ? breaksUniqueIndex(rejected) : rejected;
         }
+    }
+
+    /** Nothing says which of the two documents was changed or deleted. */
+    private static Refused breaksUniqueIndex(Failure duplicate) {
+        return Rebuilds.beyondRebuild(
+                "a unique index relies on a write of the lost seconds (" + duplicate.getMessage() + ")");
     }
 
     private List<LoggedSessions.LastWrite> awaitLastWrites() {

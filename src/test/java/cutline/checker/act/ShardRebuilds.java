@@ -49,6 +49,15 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
     private static final int KEYS_A_SHARD = 100;
     private static final Duration BETWEEN_WRITES = Duration.ofMillis(20);
 
+    /** Those of docs/rebuild-member.md that a member of a shard can meet. */
+    private static final List<String> MEMBER_REFUSALS = List.of(
+            "the backups exclude",
+            "has not been copied since",
+            "is withdrawn",
+            "always had a prepared transaction",
+            "is building an index",
+            "feature compatibility version is being changed");
+
     public void loseAndRebuild(Dice dice) {
         faults.nemesis().resting(() -> {
             restores.clients().close();
@@ -91,12 +100,17 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
         faults.lossOf(dice.pick(database().shards())).ofOneMember(dice, host -> {
             Operation rebuild = terminal().follow(terminal().run("rebuild", "--member", host, "--yes"), false);
             Verify.verify(
-                    rebuild.isDone() || rebuild.outcome().status() == Command.REFUSED,
+                    rebuild.isDone() || isRefusedAsDocumented(rebuild.outcome()),
                     "a fault may only delay it: %s",
                     rebuild);
             backups.history().note("the rebuild of " + host + (rebuild.isDone() ? " is done" : " was refused"));
         });
         restores.members().compare();
+    }
+
+    private static boolean isRefusedAsDocumented(Command outcome) {
+        return outcome.status() == Command.REFUSED
+                && MEMBER_REFUSALS.stream().anyMatch(outcome.text("reason")::contains);
     }
 
     /** Shard number N gets the keys from N hundred on. */
