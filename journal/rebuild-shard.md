@@ -46,7 +46,7 @@ The store is in order of `_id`, so the first version folded the whole collection
 | The donor's documents | Fold all; narrow by key, which serves only a key on `_id`; find the ids first | The ids. Each is still an orphan in the donor's index, or has a delete in its log. Only past a million ids, or with no index or no whole log, is the collection folded |
 | What the lost shard held there before | Fold all; take its inserts since the migration began, which misses old orphans; ask the members | The members, whose built index has them. So the mend is two slices, and the second has only those deletes |
 
-Neither has been timed at size.
+Neither has been timed at size. The ranges themselves come from the config group's log, as [a merge forgets a chunk's history](bugs/rebuild-loses-a-merged-range.md).
 
 ## Commands that wait for the shard
 
@@ -76,7 +76,7 @@ Each note holds a random id, so it should cost about 20 bytes for each session i
 
 ## What was tested
 
-`RebuildIT` loses one shard of three, with logins. Its lost seconds hold migrations both ways, a range that moved twice, a sharded time series, an index build, a new sharded collection, a drop, a rename and transactions, and it dies with a migration and two transactions in flight. Two DDL commands wait for it.
+`RebuildIT` loses one shard of three, with logins. Its lost seconds hold migrations both ways, a range that moved twice, merges, a sharded time series, an index build, a new sharded collection, a drop, a rename and transactions, and it dies with a migration and two transactions in flight. Two DDL commands wait for it.
 `RebuildFaultsIT` has three members, a survivor, a cancel, killed agents and a member that stays away. `scripts/check --opening rebuild` does it under clients, with a random fault.
 
 `RebuildIT` has passed on MongoDB 7.0, 8.0 and 8.3, and `RebuildFaultsIT` on 7.0 and 8.0. The checker's step has run on seeds 1 and 2 with 8.0, with no violation, and only the second with today's mend. More seeds are the first thing to run.
@@ -85,7 +85,7 @@ Each note holds a random id, so it should cost about 20 bytes for each session i
 
 1. The torn list scans each healthy oplog three times. It runs beside the build, so it matters only after a long outage.
 2. An agent that is killed after the build, while the private server finishes, builds again. It takes from its peers only while they still build or linger.
-3. If the config group merges an arrived range during the outage, its history is gone and the rebuild is refused. The routing could be read at an earlier time.
+3. What the shard held of an arrived range is deleted only after the build. If such a document and the donor's have one key in a unique index, the rebuild is refused, although it could be made right.
 4. A standby across a rebuild and x.509 are untried. So is a reshard in flight, which is refused by its rows. Two groups at once are refused. A shard with corrupt data would need an earlier end of its log, which cannot be chosen.
 5. The replica set's tags, priorities and hidden members are not in the store. The lists of torn and stale documents keep their ids for two weeks, and `forget` does not clear them. Compaction could drop session notes after 30 minutes.
 6. A second fold's alarm calls the rebuild a restore.

@@ -186,6 +186,10 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [An undo wrote into another tenant's document](undo-writes-to-another-tenant.md)
 - [`--where` missed a document whose id another tenant used](where-misses-a-shared-id.md)
 - [After a rebuild, a retry of a write that had migrated could apply twice](rebuild-skips-a-long-slice.md)
+- [A rebuild lost a range that had arrived and was merged](rebuild-loses-a-merged-range.md)
+- [A rebuilt shard lacked a unique index](rebuild-misses-indexes.md)
+- [A rebuilt primary shard kept a time series' old view](rebuild-keeps-an-old-view.md)
+- [A rebuild failed with a bare E11000](rebuild-fails-on-a-duplicate.md)
 
 ## A shard joined or left
 

@@ -105,7 +105,9 @@ class RebuildIT {
                         .toList());
         site.cluster().client().getDatabase("depot").createCollection("keyed");
         site.admin("{shardCollection: 'depot.away', key: {k: 1}}");
-        site.move("depot.away", 0, site.shard(1));
+        site.admin(
+                "{moveChunk: 'depot.away', find: {k: 0}, to: '%s', _waitForDelete: true}",
+                site.shard(1).name());
         site.collection("depot.away").createIndex(Document.parse("{k: 1, u: 1}"), new IndexOptions().unique(true));
         for (String name : List.of("coarser", "ended")) {
             site.admin(
