@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * changing it. {@code until} is {@link ClusterTime#MAX} while that lasts.
  *
  * @param only the databases and collections outside which the restore wrote no document. Null if it may have written any
- * @param readableThrough up to here a rewind was at work among clients. The log has what they saw and wrote, so a reader who names
+ * @param readableThrough up to here a partial rewind was at work. The log has what clients saw and wrote, so a reader who names
  *     such a time is served. It is never offered, and never restored in place
  */
 public record DirtySpan(

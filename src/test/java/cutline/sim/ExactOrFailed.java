@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import com.google.common.collect.TreeMultimap;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.archive.Window;
@@ -41,6 +42,9 @@ final class ExactOrFailed {
     /** The rewinds that knew of clients, and began to rewrite with no block. */
     private final Set<String> postponed = new HashSet<>();
 
+    private final TreeMultimap<String, ClusterTime> proofs = TreeMultimap.create();
+
+    /** The proof that each success rests on. A stale leader can make a later one. */
     private final Map<String, ClusterTime> provedAt = new HashMap<>();
 
     ExactOrFailed(World world) {
@@ -79,6 +83,9 @@ final class ExactOrFailed {
                 repairs.put(state.verdict().cleanAt(), restore);
                 blockedAt.put(restore, state.block().at());
                 if (!state.request().scope().whole()) {
+                    provedAt.computeIfAbsent(
+                            restore,
+                            _ -> proofs.get(restore).floor(state.verdict().cleanAt()));
                     checkBlock(restore, state.block());
                     partial.put(restore, state);
                 }
@@ -118,7 +125,7 @@ final class ExactOrFailed {
     }
 
     void proved(String restore, ClusterTime horizon) {
-        provedAt.merge(restore, horizon, ClusterTime::max);
+        proofs.put(restore, horizon);
     }
 
     boolean hasChangedLiveData(String restore) {
@@ -190,18 +197,11 @@ final class ExactOrFailed {
             boolean repairs = !postponed.contains(restore)
                     && logged.contains(state.block().at())
                     && !readable.contains(state.block().at());
-            boolean blockedFirst = state.block().asked() && !state.block().isLate();
             world.cluster
                     .history()
                     .subMap(state.block().at(), false, state.frozen().at(), true)
                     .forEach((time, change) -> Violation.unless(
-                            repairs
-                                    || change.restore() != null
-                                    || readable.contains(time)
-                                    || !logged.contains(time)
-                                    // Nothing keeps a write that passes a block which came before the rewind's first
-                                    // change.
-                                    || (blockedFirst && world.cluster.wasBlockedIn(time, time)),
+                            repairs || change.restore() != null || readable.contains(time) || !logged.contains(time),
                             this,
                             "%s took back a write of %s, which cannot be read",
                             restore,

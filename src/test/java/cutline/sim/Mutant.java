@@ -66,7 +66,9 @@ enum Mutant {
             "restore/protocol/Leader.java",
             "if (!state().block().asked()) {",
             "if (!state().block().asked()) { leadership.advance(state -> state.with(new State.Block(false, true, target.now(), blockedAt()))); return; } else {"),
-    NO_READABLE_TIMES("restore/protocol/TargetArchive.java", "if (state.hasRewoundAmongClients()) {", "if (false) {"),
+    NO_READABLE_TIMES("restore/protocol/TargetArchive.java", "if (state.hasRewoundAPart()) {", "if (false) {"),
+    READABLE_ONLY_WITHOUT_A_BLOCK(
+            "restore/protocol/TargetArchive.java", "state.hasRewoundAPart()", "state.hasRewoundAmongClients()"),
     POSTPONES_IN_A_REPAIR(
             "restore/protocol/RewoundTimes.java",
             "new DirtySpans(control).hasAnotherHidingThePresent(operation)",
@@ -179,7 +181,10 @@ enum Mutant {
         if (this == NO_ANSWER_TO_A_DOUBT) {
             return Simulation.CutOffBesideALag.class;
         }
-        if (this == NO_LATE_BLOCK || this == LATE_BLOCK_NOT_SENT || this == NO_READABLE_TIMES) {
+        if (this == NO_LATE_BLOCK
+                || this == LATE_BLOCK_NOT_SENT
+                || this == NO_READABLE_TIMES
+                || this == READABLE_ONLY_WITHOUT_A_BLOCK) {
             return RestoreSimulation.AmongClients.class;
         }
         String file = changes.getFirst().file();

@@ -193,9 +193,16 @@ public record State(
                 .filter(_ -> plan.undoable());
     }
 
-    /** Whether it is a rewind that has begun to change live data with no block. */
+    /** Whether it is a rewind of a part, and has begun to change live data. */
+    boolean hasRewoundAPart() {
+        return request.method() == Request.Method.REWIND
+                && frozen != null
+                && !request.scope().whole();
+    }
+
+    /** Whether it began that with no block. */
     boolean hasRewoundAmongClients() {
-        return request.method() == Request.Method.REWIND && frozen != null && (!block.asked() || block.isLate());
+        return hasRewoundAPart() && (!block.asked() || block.isLate());
     }
 
     boolean isOneTransaction() {

@@ -212,7 +212,8 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         ClusterTime cleanAt = Objects.requireNonNull(state.verdict()).cleanAt();
         // Not the block's final time: a successor that has to block after all clears that, with the span begun.
         ClusterTime blockingSince = state.block().since();
-        if (state.hasRewoundAmongClients()) {
+        if (state.hasRewoundAPart()) {
+            // Even if it blocked first, as some clients pass the block.
             new DirtySpans(control).makeReadable(state.operation(), beforeTheSwitch(state));
         }
         if (cleanAt != null) {
