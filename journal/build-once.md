@@ -169,7 +169,7 @@ It runs at most once for each hourly layer, and fewer samples would misjudge mix
 - **The goal of 120 requests a GB was missed,** with 156 for each GB of documents and 335 for each stored GB. One group of 27 GB on separate machines made 338, against 592 before. One request for each run would already be 90 for each stored GB.
   The layers would have to wait on disk to get near that. A build could then not begin until a whole run of each had come, which is 620 MB.
 - **It loses by a fifth where the store costs nothing and the links cost processor time.** In the last row each member gave about 2.5 cores to the tunnel, and read 110 to 210 MB/s from its disk to serve peers that lagged. Its build still used 104 to 109 core-s, against 112 to 140.
-  That was before the trial counted processor time. It needs 6 s of evidence, so it can do little for a build of 20 s.
+  That was before the trial counted processor time. It needs 6 s of evidence, so it can do little for a build of 20 s. [Three later runs on other machines](time-at-size.md#eight-cores-again) showed no loss.
 - **Behind very slow links a small build loses a fifth.** It still compiles the code that pulls and serves, and starts more readers. A closed port costs 3%.
 - **The goal of 1.6 GB/s on three members of eight cores was missed by an eighth,** with 1.40.
   Between the medians a member's processor time grows by 5.3 core-s a GB, and the goal needs 5.0 or less. [What is left is spread thin](processor-time.md#where-it-went).

@@ -266,3 +266,17 @@ The last member ended at 1.27 times the median, where the aim is 1.15. The confi
 Even with no start, tail or switch, the median build would miss the aim on these machines. Denser pages would shorten it, as would a network that costs the processor nothing.
 
 **Not run.** A run with a lost machine was prepared, but one new replica set could not see its majority while the cluster was being joined, and the machines were given back. Three shards [have had that fault](#three-shards-that-build-once).
+
+## Eight cores again
+
+This repeats [the hardest case for sharing](#three-shards-that-build-once) at 85a01ebb: one shard of 12.9 GB, a machine of eight cores for each member, and a copy of the store in each one's memory. The cases took turns, each into an empty cluster. Only the product checked the results.
+
+| Case | The command, s | The last build ends, s from the order |
+|---|---|---|
+| Sharing off | 38.7, 37.0, 37.4 | 33.0, 31.4, 31.5 |
+| Shared | 38.8, 34.5, 33.3 | 31.9, 28.7, 27.3 |
+| The port closed, by a rule that refuses at once | 36.7, 34.7 | 31.6, 29.4 |
+| One build frozen 12 s after the command | 47.0 | 28.1, for the other two |
+
+Sharing no longer loses here, and a closed port costs nothing that shows. But these machines built alone more slowly than the earlier ones, which took 32 s, so some of the change may be theirs.
+With a frozen member the builds took no longer, and the restore then waited for it before it went on. That case was not run with sharing off. Slow links and a port that drops packets were not run.
