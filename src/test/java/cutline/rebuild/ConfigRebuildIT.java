@@ -101,7 +101,7 @@ class ConfigRebuildIT {
         inLostSeconds = ClusterTime.of(last.time());
     }
 
-    /** Only the config group has seen it commit. A client then makes a collection, which has to wait. */
+    /** The donor has not seen it commit. A client then makes a collection, which has to wait. */
     private static void loseInAMigration() {
         Node donor = site.shard(1).primary();
         int before = donor.admin(new Document("configureFailPoint", COMMITTED).append("mode", "alwaysOn"))
@@ -111,6 +111,12 @@ class ConfigRebuildIT {
         donor.admin(new Document("waitForFailPoint", COMMITTED)
                 .append("timesEntered", before + 1)
                 .append("maxTimeMS", Await.PATIENCE.toMillis()));
+        // A loss just before this is refused, as RoutingMendTest shows.
+        String gained =
+                "{'_id.k': 1000, shard: '%s'}".formatted(site.shard(0).name());
+        Await.until(
+                "the recipient to store its routing",
+                () -> Disaster.count(site.shard(0).primary(), "cache.chunks.depot.parts", gained) == 1);
         loss.lose();
         Disaster.failPoint(donor, COMMITTED, "off", "{}");
         inBackground(() -> site.collection("shop.meanwhile").insertOne(new Document()));
