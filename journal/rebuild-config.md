@@ -34,7 +34,7 @@ The trial took the newest cache and stopped there. That is right only if a cache
 DDL commands are found by their coordinators' rows in the shards' oplogs. Only kinds whose whole effect follows from the shards are accepted, so a later release's new command is refused.
 A command that is stuck is accepted only in its first phase, because the shard would not repeat a lost write of an earlier one. That covers what is sent during the outage.
 
-A migration that committed on the config group alone is harmless either way. Its recipient serves nothing before it has stored the new routing, and the donor decides by what the new group says.
+A migration that committed on the config group alone is harmless while its recipient keeps writes out, as the donor decides by what the new group says. Once the recipient has let them in with no stored routing, [it is refused](bugs/config-rebuild-test-raced-the-recipient.md).
 A router may have seen that commit, so every chunk's major version is raised by 1,000.
 
 ## What was tested

@@ -64,7 +64,7 @@ public record Deletion(Archive archive, String id) {
         }
         ArchiveView view = new ArchiveView(archive, ledger);
         List<Span> own = view.keptBelowFloor().stream()
-                .filter(kept -> kept.id().equals(id))
+                .filter(kept -> kept.id().equals(id) && kept.time().isBefore(ledger.floor()))
                 .map(KeptBackup::span)
                 .toList();
         if (!own.isEmpty()) {

@@ -112,8 +112,7 @@ class ConfigRebuildIT {
                 .append("timesEntered", before + 1)
                 .append("maxTimeMS", Await.PATIENCE.toMillis()));
         // A loss just before this is refused, as RoutingMendTest shows.
-        String gained =
-                "{'_id.k': 1000, shard: '%s'}".formatted(site.shard(0).name());
+        String gained = "{'_id.k': 1000, shard: '%s'}".formatted(site.shard(0).name());
         Await.until(
                 "the recipient to store its routing",
                 () -> Disaster.count(site.shard(0).primary(), "cache.chunks.depot.parts", gained) == 1);

@@ -16,6 +16,7 @@ import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.compaction.Compactor;
@@ -85,6 +86,10 @@ class HeldBackupTest {
         assertThat(archive.view().restorable()).containsExactly(new Span(held, held));
         group.assertExact(
                 Iterables.getOnlyElement(archive.view().groupsAt(held)).sourcesAt(held));
+        assertThatThrownBy(() ->
+                        new Deletion(archive, "held").plan(archive.ledger().read()))
+                .as("it is the only good backup")
+                .isInstanceOf(Refused.class);
     }
 
     @Test
