@@ -102,7 +102,7 @@ class RepeatedCommandsIT {
             assertThat(sent).hasSizeGreaterThan(10);
             sent.forEach(RepeatedCommandsIT::deliver);
 
-            assertThat(later.differencesTo(cluster.judge().now().only(name -> !name.contains("cutline.staging"))))
+            assertThat(later.differencesTo(cluster.judge().now(name -> !name.contains("cutline.staging"))))
                     .as(options)
                     .isEmpty();
             assertThat(laterAccounts.differencesTo(cluster.judge().accounts())).isEmpty();

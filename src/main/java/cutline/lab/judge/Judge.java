@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 
@@ -48,12 +49,17 @@ public final class Judge {
             }
             Uninterruptibles.sleepUninterruptibly(POLL);
         }
-        return capture(time, Judge::digest);
+        return capture(time, _ -> true, Judge::digest);
     }
 
     /** MongoDB 7.0 has no snapshot reads of capped collections, so there they must be at rest. */
     public Snapshot now() {
-        return capture(time(), (reader, entry) -> {
+        return now(_ -> true);
+    }
+
+    /** It reads no other namespace, so those may be changing. */
+    public Snapshot now(Predicate<String> chosen) {
+        return capture(time(), chosen, (reader, entry) -> {
             try {
                 return digest(reader, entry);
             } catch (MongoCommandException e) {
@@ -100,10 +106,12 @@ public final class Judge {
         return expected.differencesTo(now());
     }
 
-    private Snapshot capture(BsonTimestamp time, BiFunction<Reader, SnapshotCatalog.Entry, Contents> digest) {
+    private Snapshot capture(
+            BsonTimestamp time, Predicate<String> chosen, BiFunction<Reader, SnapshotCatalog.Entry, Contents> digest) {
         Reader reader = Reader.at(client, time);
         Map<String, Contents> namespaces = new ConcurrentHashMap<>();
         SnapshotCatalog.read(reader).parallelStream()
+                .filter(entry -> chosen.test(entry.namespace()))
                 .forEach(entry -> namespaces.put(entry.namespace(), digest.apply(reader, entry)));
         return new Snapshot(time, namespaces);
     }
