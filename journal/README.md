@@ -3,7 +3,7 @@
 Each entry records one decision: the problem, the options with their numbers, the choice and the wrong guesses. Entries are as they were written, so their figures and class names may
 be out of date, and an older one may say "0.1.0" of a build before that release. [The manual](../README.md#manual) describes today's product, and [experiments](../experiments) keeps the designs that lost.
 
-Each file in [bugs/](bugs/README.md) records one bug or lead: how it showed, its cause, and any fix and test. The [known issues](../README.md#known-issues) are those still open.
+Each file in [bugs/](bugs/README.md) records one bug or lead: how it showed, its cause, and any fix and test. The [known issues](../docs/known-issues.md) are those still open.
 
 To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md), [the switch](restore-switch.md) and [the restore by files](files-route.md).
 

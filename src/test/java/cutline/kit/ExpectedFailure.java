@@ -8,7 +8,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks the test of an open bug. The test asserts the right behaviour, runs, and has to fail with an
- * {@link AssertionError}. Once it passes it turns red, so that the mark and the README's known issue go with the fix.
+ * {@link AssertionError}. Once it passes it turns red, so that the mark and the known issue go with the fix.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
