@@ -617,3 +617,4 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A write that passed a partial rewind's early block was at no readable time](write-past-an-early-block-unreadable.md)
 - [The config rebuild's test raced a migration's recipient](config-rebuild-test-raced-the-recipient.md)
 - [A test read a staging copy that was changing](judge-read-a-changing-staging-copy.md)
+- [An agent whose password had changed could not say so](failed-login-never-reported.md)

@@ -75,6 +75,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
         this.context = new AgentContext(member, place, admission::archive, reader::controlSnapshot, clock);
         this.readiness = new Readiness(context, admission, setup::logIn, wakeSignal::ring);
         this.lapses = new RecurringFailures(clock);
+        lapses.onRefusedLogin(readiness::doubt);
         this.heartbeat = new Heartbeat(context, fitness, readiness, lapses, files, setup.version());
         this.jobScheduler = loop.jobScheduler();
         this.shardMembership = new ShardMembership(context, wakeSignal::ring);

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import cutline.control.AgentFault;
 import cutline.control.AgentInfo;
 import cutline.control.Row;
+import cutline.control.Rows;
 import cutline.job.AgentContext;
 import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
@@ -28,6 +29,7 @@ final class Heartbeat {
     private final RecurringFailures lapses;
     private final MemberLoopThread files;
     private final DiskGauge disk;
+    private final Rows<AgentInfo> agents;
     private final String version;
     private final List<String> supported = Stream.concat(
                     RequiredJobs.SUPPORTED.stream(), KeyFile.fromEnvironment().map(_ -> AgentInfo.ENCRYPTION).stream())
@@ -49,6 +51,9 @@ final class Heartbeat {
         this.readiness = readiness;
         this.lapses = lapses;
         this.version = version;
+        // One refused login closes all of a client's connections. This one needs no second, so it outlives its
+        // password.
+        this.agents = context.place().controlFor("heartbeat").agents();
     }
 
     AgentInfo.Abilities abilities() {
@@ -89,7 +94,7 @@ final class Heartbeat {
                 status.map(MemberStatus::tags).orElse(null),
                 status.map(now -> MemberSettings.dataMembers(now.settings())).orElse(null));
 
-        last = context.control().agents().put(info.host(), info, last);
+        last = agents.put(info.host(), info, last);
         sentAt = context.clock().uptime();
     }
 

@@ -4,6 +4,7 @@ import cutline.base.Clock;
 import cutline.base.NewerRelease;
 import cutline.base.Units;
 import cutline.job.Faults;
+import cutline.mongo.ServerErrors;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class RecurringFailures {
     private final Logger log;
     private final Map<String, Lapse> lapses = new ConcurrentHashMap<>();
     private final Map<String, Duration> lastFailed = new ConcurrentHashMap<>();
+    private volatile Runnable onRefusedLogin = () -> {};
 
     RecurringFailures(Clock clock) {
         this(clock, LoggerFactory.getLogger(RecurringFailures.class));
@@ -33,6 +35,10 @@ final class RecurringFailures {
     RecurringFailures(Clock clock, Logger log) {
         this.clock = clock;
         this.log = log;
+    }
+
+    void onRefusedLogin(Runnable action) {
+        onRefusedLogin = action;
     }
 
     /** False if {@code work} failed. {@code task} completes the words "cannot ...". */
@@ -50,6 +56,9 @@ final class RecurringFailures {
             // One that comes with no interrupt is of other work that this task waited for, and must not end the caller.
             if (e instanceof CancellationException && Thread.currentThread().isInterrupted()) {
                 return false;
+            }
+            if (ServerErrors.isRefusedLogin(e)) {
+                onRefusedLogin.run();
             }
             Lapse earlier = lapses.get(task);
             // What a newer release wrote does not pass by itself.

@@ -118,12 +118,21 @@ public final class Connector implements AutoCloseable {
 
     /** The primary of a group, given as MongoDB writes it: {@code name/host:port,host:port}. */
     public Server primary(String seeds) {
+        return primary(seeds, seeds);
+    }
+
+    /** The same, over connections that only {@code purpose} uses. */
+    public Server primaryFor(String purpose, String seeds) {
+        return primary(purpose + " at " + seeds, seeds);
+    }
+
+    private Server primary(String name, String seeds) {
         Seeds set = Seeds.parse(seeds);
         List<ServerAddress> hosts =
                 set.members().stream().map(ServerAddress::new).toList();
         // A new client starts where the last one had got to, as every seed may have been replaced since.
         return server(
-                seeds,
+                name,
                 (cluster, known) -> cluster.applySettings(ClusterSettings.builder()
                         .hosts(known.isEmpty() ? hosts : known)
                         .requiredReplicaSetName(set.name())

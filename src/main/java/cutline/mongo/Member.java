@@ -3,6 +3,7 @@ package cutline.mongo;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Group;
 import cutline.bson.Fields;
+import cutline.control.Control;
 import java.time.Duration;
 import java.util.Optional;
 import org.bson.BsonBoolean;
@@ -22,6 +23,12 @@ public record Member(Connector connector, String address, String host) {
     public record Place(Group group, String seeds, String configSeeds, Cluster cluster) {
         public Server primary() {
             return cluster.connector().primary(seeds);
+        }
+
+        /** The control tables, over connections that only {@code purpose} uses. */
+        public Control controlFor(String purpose) {
+            Connector connector = cluster.connector();
+            return new Cluster(connector, connector.primaryFor(purpose, configSeeds), cluster.isSharded()).control();
         }
     }
 

@@ -10,6 +10,7 @@ import cutline.base.Records;
 import cutline.control.AgentInfo;
 import cutline.control.Operation;
 import cutline.control.Rows;
+import cutline.fault.FailPoints;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.sandbox.AgentSpec;
@@ -57,7 +58,7 @@ class AgentFaultsIT {
 
     @BeforeAll
     static void start() {
-        sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
+        sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1).testCommands());
         member = sandbox.cluster().members().getFirst();
         port = Ports.take();
         sandbox.cluster().client().getDatabase("shop").getCollection("orders").insertOne(new Document("_id", 1));
@@ -130,6 +131,20 @@ class AgentFaultsIT {
             member.admin(new Document("updateUser", uri.getUsername()).append("pwd", new String(uri.getPassword())));
         }
         Await.until("that backup", () -> sandbox.cli().json("status").get("operation") == null);
+    }
+
+    /** The driver closes all of a client's connections when one of them breaks or is refused its login. */
+    @Test
+    void aChangedPasswordIsReportedThoughNoJobCanReachTheClusterAnyMore() {
+        ConnectionString uri = new ConnectionString(member.uri());
+        Await.until("the agent to log in", SOON, () -> get("/health").statusCode() == 200);
+        member.admin(new Document("updateUser", uri.getUsername()).append("pwd", "changed"));
+        try {
+            FailPoints.cutNextRead(member, "admin.cutline.state").awaitHit();
+            requireFault("failed login");
+        } finally {
+            member.admin(new Document("updateUser", uri.getUsername()).append("pwd", new String(uri.getPassword())));
+        }
     }
 
     @ParameterizedTest

@@ -7,7 +7,7 @@ import java.util.List;
 import org.bson.Document;
 
 /** Has a server delay or refuse Cutline's commands, and nobody else's. A server keeps one such rule at a time. */
-final class FailPoints {
+public final class FailPoints {
     private static final String FAIL_COMMAND = "failCommand";
     private static final Document ONCE = new Document("times", 1);
     private static final int UNKNOWN_ERROR = 8;
@@ -15,8 +15,8 @@ final class FailPoints {
     private FailPoints() {}
 
     /** A rule that is waiting for its command. */
-    record Trap(Node server, long earlierHits) {
-        void awaitHit() {
+    public record Trap(Node server, long earlierHits) {
+        public void awaitHit() {
             server.admin(new Document("waitForFailPoint", FAIL_COMMAND)
                     .append("timesEntered", earlierHits + 1)
                     .append("maxTimeMS", Await.PATIENCE.toMillis()));
@@ -30,6 +30,11 @@ final class FailPoints {
     /** The command runs after {@code delay}, whatever has become of its sender. */
     static Trap delayNext(Node server, String command, Duration delay) {
         return set(server, ONCE, List.of(command), delayBy(delay));
+    }
+
+    /** Closes the connection that next reads {@code namespace}. */
+    public static Trap cutNextRead(Node server, String namespace) {
+        return set(server, ONCE, List.of("find"), new Document("closeConnection", true).append("namespace", namespace));
     }
 
     /** With an error that no retry would mend. */
