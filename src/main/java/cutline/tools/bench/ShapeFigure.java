@@ -14,6 +14,7 @@ import org.bson.BsonDocument;
  * @param count of the shape's documents, updates, collections or ranges
  * @param bytes of the documents that were restored, or that were written if most are gone
  * @param entries in all indexes, for each document
+ * @param blockedSeconds the restore's own upper limit for how long it blocked writes
  */
 record ShapeFigure(
         DataShape shape,
@@ -26,7 +27,8 @@ record ShapeFigure(
         long storedBytes,
         int serverBuilds,
         long forecastSeconds,
-        double seconds) {
+        double seconds,
+ long blockedSeconds) {
     BsonDocument toJson() {
         // spotless:off
         return Json.object(
@@ -40,7 +42,8 @@ record ShapeFigure(
                 "storedBytes", storedBytes,
                 "serverBuilds", serverBuilds,
                 "forecastSeconds", forecastSeconds,
-                "seconds", seconds);
+                "seconds", seconds,
+                "blockedSeconds", blockedSeconds);
         // spotless:on
     }
 
@@ -48,13 +51,13 @@ record ShapeFigure(
     static String table(List<ShapeFigure> all) {
         return """
                 | Shape | Size | Index entries a document | core-s: Cutline, servers | Beyond `empty` | Fetched of stored, MB \
-                | Indexes that the server built | Forecast, result, s |
-                |---|---|---|---|---|---|---|---|
+                | Indexes that the server built | Forecast, result, s | Blocked, under, s |
+                |---|---|---|---|---|---|---|---|---|
                 """ + all.stream().map(figure -> figure.row(all)).collect(Collectors.joining("\n"));
     }
 
     String row(List<ShapeFigure> all) {
-        return "| `%s` | %s | %.0f | %.1f, %.1f | %s | %.0f of %.0f | %d | %d, %.0f |"
+        return "| `%s` | %s | %.0f | %.1f, %.1f | %s | %.0f of %.0f | %d | %d, %.1f | %d |"
                 .formatted(
                         shape,
                         shape.unit() == DataShape.Unit.BYTES ? Units.bytes(bytes) : "%,d".formatted(count),
@@ -68,7 +71,8 @@ record ShapeFigure(
                         storedBytes / 1e6,
                         serverBuilds,
                         forecastSeconds,
-                        seconds);
+                        seconds,
+                        blockedSeconds);
     }
 
     private Optional<String> against(ShapeFigure empty, List<ShapeFigure> all) {

@@ -1,5 +1,6 @@
 package cutline.tools.bench;
 
+import com.google.common.collect.ObjectArrays;
 import cutline.base.Io;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -66,16 +67,16 @@ final class ShapeSource implements AutoCloseable {
     }
 
     /** The arguments that restore the backup by files. */
-    String[] restore(String option) {
-        return new String[] {
+    String[] restore(String... options) {
+        String[] command = {
             "restore",
-            option,
             "--method=files",
             "--no-undo",
             "--from=" + lost.store().url(),
             "--endpoint=" + server.endpoint(),
             "--backup=" + backup
         };
+        return ObjectArrays.concat(command, options, String.class);
     }
 
     /** Of the objects that were read from. The store also has slices that were merged, which would flatter a comparison. */

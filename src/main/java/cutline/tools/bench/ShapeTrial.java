@@ -72,7 +72,7 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
             Watch agents = new Watch(target.agents());
             Watch servers = new Watch(
                     target.cluster().members().stream().map(Node::process).toList());
-            Cli.Running restore = cli.start(source.restore("--yes"));
+            Cli.Running restore = cli.start(source.restore("--yes", "--json"));
             Await.until("the restore to end", Trial.NO_HURRY, () -> {
                 agents.look();
                 servers.look();
@@ -98,7 +98,8 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
                             .mapToInt(shard -> indexBuilds(shard.primary()))
                             .sum(),
                     forecast,
-                    result.elapsed().toMillis() / 1e3);
+                    result.elapsed().toMillis() / 1e3,
+ result.json().get("blockedSeconds", Number.class).longValue());
         }
     }
 
