@@ -53,8 +53,9 @@ public final class BuildMain {
         ScheduledExecutorService reporter = Executors.newSingleThreadScheduledExecutor();
         repeat(reporter, () -> tell(new Report(meter.progress(), null, "")));
         ObjectStore store = new PatientStore(stores.at(start.request().store()), meter, new SystemClock());
-        FileBuild.Means means =
-                FileBuild.Means.of(start.settings().compressor(), budget()).asking(keys);
+        FileBuild.Means means = FileBuild.Means.of(start.settings().compressor(), budget())
+                .asking(keys)
+                .reusing(stores.readAheadFor(start.request()));
         FileBuild build = new FileBuild(
                 start.request(),
                 store,

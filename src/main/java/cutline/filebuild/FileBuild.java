@@ -36,6 +36,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Builds what a request asks for, in this process, going on from any progress that the folder holds. */
 public final class FileBuild {
@@ -60,6 +61,7 @@ public final class FileBuild {
     /**
      * @param compressor for the collections that name none
      * @param reservedDiskBytes the build fails rather than leave the member less free disk than this
+     * @param readAhead its catalogs and routing tables are not read again
      */
     public record Means(
             String compressor,
@@ -67,13 +69,18 @@ public final class FileBuild {
             long pieceBytes,
             Duration saveEvery,
             long reservedDiskBytes,
-            KeyServer keyServer) {
+            KeyServer keyServer,
+            @Nullable ClusterAt readAhead) {
         public Means(String compressor, Budget budget, long pieceBytes, Duration saveEvery, long reservedDiskBytes) {
-            this(compressor, budget, pieceBytes, saveEvery, reservedDiskBytes, KeyServer.NONE);
+            this(compressor, budget, pieceBytes, saveEvery, reservedDiskBytes, KeyServer.NONE, null);
         }
 
         public Means asking(KeyServer server) {
-            return new Means(compressor, budget, pieceBytes, saveEvery, reservedDiskBytes, server);
+            return new Means(compressor, budget, pieceBytes, saveEvery, reservedDiskBytes, server, readAhead);
+        }
+
+        Means reusing(@Nullable ClusterAt early) {
+            return new Means(compressor, budget, pieceBytes, saveEvery, reservedDiskBytes, keyServer, early);
         }
 
         public static Means of(String compressor, Budget budget) {
@@ -271,6 +278,7 @@ public final class FileBuild {
                             + request.time().describe());
         }
         ClusterAt stored = Reading.at(view, request.time(), request.outline(), new RunReader(store));
+        Optional.ofNullable(means.readAhead()).ifPresent(stored::reusingCatalogsOf);
         return stored.leavingOut(request.collections().stream()
                 .flatMap(collection -> Stream.ofNullable(collection.source()))
                 .filter(source -> !source.erased().isEmpty())

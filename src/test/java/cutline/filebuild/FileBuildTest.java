@@ -6,6 +6,7 @@ import static cutline.filebuild.StoredImages.request;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.archive.Archive;
 import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Refused;
@@ -20,6 +21,10 @@ import cutline.filebuild.FileBuild.Means;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
+import cutline.past.CatalogSummary;
+import cutline.past.ClusterAt;
+import cutline.past.Reading;
+import cutline.run.RunReader;
 import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
 import cutline.store.StoreAddress;
@@ -109,6 +114,26 @@ class FileBuildTest {
         assertHolds(RESTLESS, request("parcels", SHARDS, INDEXES), all);
         assertHolds(RESTLESS, request("parcels", LEFT, INDEXES), onSide(0, all));
         assertHolds(RESTLESS, request("parcels", List.of(), INDEXES), List.of());
+    }
+
+    @Test
+    void doesNotReadAgainTheRoutingTablesThatWereReadAhead() {
+        List<BsonDocument> all = documents(100, FileBuildTest::parcel);
+        new StoredImages().sharded("parcels", all, all).writeTo(store);
+        Archive archive = new Archive(store);
+        CatalogSummary outline = CatalogSummary.of(ClusterAt.of(archive.view(), StoredImages.TIME));
+        ClusterAt early = Reading.ahead(archive, StoredImages.TIME, LEFT.getFirst(), new RunReader(store));
+        early.readAheadOfDocuments(LEFT.getFirst());
+        store.delete("config/run0");
+        BuildRequest request =
+                new BuildRequest(ADDRESS, StoredImages.TIME, outline, List.of(request("parcels", LEFT, INDEXES)));
+
+        Path folder = newFolder();
+        BuiltFiles built = build(folder, USUAL.reusing(early), request);
+
+        assertThat(FileContents.checked(folder, built.collections().getFirst()).documents())
+                .isEqualTo(fingerprint(onSide(0, all)));
+        assertThatThrownBy(() -> build(newFolder(), USUAL, request)).hasMessageContaining("config/run0");
     }
 
     @Test

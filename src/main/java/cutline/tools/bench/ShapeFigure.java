@@ -28,7 +28,7 @@ record ShapeFigure(
         int serverBuilds,
         long forecastSeconds,
         double seconds,
- long blockedSeconds) {
+        long blockedSeconds) {
     BsonDocument toJson() {
         // spotless:off
         return Json.object(

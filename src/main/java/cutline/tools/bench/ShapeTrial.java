@@ -99,7 +99,7 @@ record ShapeTrial(long size, int members, int cores, DistantStore distance) {
                             .sum(),
                     forecast,
                     result.elapsed().toMillis() / 1e3,
- result.json().get("blockedSeconds", Number.class).longValue());
+                    result.json().get("blockedSeconds", Number.class).longValue());
         }
     }
 
