@@ -618,3 +618,4 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [The config rebuild's test raced a migration's recipient](config-rebuild-test-raced-the-recipient.md)
 - [A test read a staging copy that was changing](judge-read-a-changing-staging-copy.md)
 - [An agent whose password had changed could not say so](failed-login-never-reported.md)
+- [A rebuilt config group called a sharded collection unsharded](config-rebuild-kept-unsplittable.md)

@@ -19,6 +19,10 @@ import org.bson.BsonTimestamp;
  * @param chunks its documents in {@code config.chunks}. Only the newest routing's are ever fetched
  */
 record CollectionRouting(BsonDocument entry, BsonTimestamp version, Supplier<List<BsonDocument>> chunks) {
+    /** Those of a cache's fields that {@code config.collections} has under the same name. */
+    static final List<String> CACHED_FIELDS = List.of(
+            "_id", "timestamp", "uuid", "key", "defaultCollation", "unique", "timeseriesFields", "unsplittable");
+
     static final Comparator<CollectionRouting> OLDEST_FIRST =
             Comparator.comparing(CollectionRouting::generation).thenComparing(CollectionRouting::version);
 
@@ -45,7 +49,12 @@ record CollectionRouting(BsonDocument entry, BsonTimestamp version, Supplier<Lis
         return entry.getBinary("uuid").asUuid();
     }
 
-    /** A rename or a new shard key starts another. */
+    /** True of a collection that has routing only because it was moved. Routers take it to have one range. */
+    boolean isUnsharded() {
+        return Fields.flag(entry, "unsplittable", false);
+    }
+
+    /** A rename or a new shard key starts another, and so does sharding one that was moved. */
     BsonTimestamp generation() {
         return entry.getTimestamp("timestamp");
     }

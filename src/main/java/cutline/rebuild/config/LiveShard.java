@@ -43,10 +43,6 @@ record LiveShard(String name, Endpoint primary) {
     private static final String WRITE_BLOCK = "user_writes_critical_sections";
     private static final int READS_AT_ONCE = 4;
 
-    /** Those of a cache's fields that {@code config.collections} has under the same name. */
-    private static final List<String> ENTRY_FIELDS = List.of(
-            "_id", "timestamp", "uuid", "key", "defaultCollation", "unique", "timeseriesFields", "unsplittable");
-
     /** What each route of a restore does on a shard before it changes live data. */
     private static final BsonDocument RESTORING = Fields.of(
             "$or",
@@ -165,7 +161,7 @@ record LiveShard(String name, Endpoint primary) {
 
     private List<CollectionRouting> cached(List<BsonDocument> whole) {
         return Parallel.flatMap(READS_AT_ONCE, whole, row -> {
-                    BsonDocument entry = only(row, ENTRY_FIELDS);
+                    BsonDocument entry = only(row, CollectionRouting.CACHED_FIELDS);
                     BsonTimestamp generation = row.getTimestamp("timestamp");
                     entry.put("lastmodEpoch", row.getObjectId("epoch"));
                     entry.put(

@@ -156,6 +156,10 @@ final class RoutingMend {
                 || !entry.getDocument("key").equals(newest.entry().getDocument("key"))) {
             throw Rebuilds.beyondRebuild(name + " was being resharded, moved or given a longer shard key");
         }
+        if (!entry.getTimestamp("timestamp").equals(newest.generation())) {
+            CollectionRouting.CACHED_FIELDS.forEach(
+                    field -> entry.compute(field, (_, _) -> newest.entry().get(field)));
+        }
         boolean isUnseenRename = !newest.namespace().equals(name);
         entry.put("_id", new BsonString(name));
         entry.put("timestamp", isUnseenRename ? now.bson() : newest.generation());
@@ -169,6 +173,9 @@ final class RoutingMend {
         List<BsonDocument> chunks = newest.chunks().get();
         ChunkTable table = CollectionRouting.tableOf(chunks)
                 .orElseThrow(() -> Rebuilds.beyondRebuild("the newest routing of " + name + " has a hole"));
+        if (newest.isUnsharded() && chunks.size() > 1) {
+            throw Rebuilds.beyondRebuild("the newest routing of " + name + " has several ranges, but is not sharded");
+        }
         requireMigrationsIn(table, newest.uuid(), name);
         for (String owner : table.shards()) {
             if (shards.stream().noneMatch(shard -> shard.shard().equals(owner))) {
@@ -176,7 +183,9 @@ final class RoutingMend {
             }
         }
 
-        if (earlier.isEmpty()) {
+        if (newest.isUnsharded() && commands.askedToShard(name)) {
+            changes.add(notSharded(name));
+        } else if (earlier.isEmpty() || (earlier.get().isUnsharded() && !newest.isUnsharded())) {
             changes.add(name + " was sharded.");
         } else if (!earlier.get().namespace().equals(name)) {
             changes.add(earlier.get().namespace() + " was renamed to " + name + ".");
@@ -232,7 +241,7 @@ final class RoutingMend {
                             namespace + " is new on " + shard.shard() + ", and no shard has its routing");
                 }
                 if (commands.askedToShard(namespace)) {
-                    changes.add(namespace + " is not sharded, and has all its documents. Run shardCollection again.");
+                    changes.add(notSharded(namespace));
                 }
             });
         }
@@ -258,6 +267,10 @@ final class RoutingMend {
             }
         }
         return tags;
+    }
+
+    private static String notSharded(String namespace) {
+        return namespace + " is not sharded, and has all its documents. Run shardCollection again.";
     }
 
     private static BsonDocument raised(BsonDocument chunk) {

@@ -32,6 +32,7 @@ class RoutingMendTest {
 
     private final Shard a = new Shard("a");
     private final Shard b = new Shard("b");
+    private CollectionRouting inStore = routing("db.c", OLD, 50, 5, "a", "b");
 
     private static final class Shard {
         final String name;
@@ -162,6 +163,27 @@ class RoutingMendTest {
         assertThat(mend().changes()).containsExactly("db.new was sharded.");
     }
 
+    @Test
+    void aMovedCollectionThatWasShardedTakesItsDefinitionFromTheCache() {
+        BsonDocument moved = inStore.entry().clone();
+        moved.putAll(Fields.of("unsplittable", true, "unique", false, "noBalance", true));
+        inStore = CollectionRouting.of(
+                moved, List.of(inStore.chunks().get().getFirst().append("max", bound(2))));
+        a.led("createCollection", "db.c", "{shardKey: {k: 1}}", true);
+        assertThat(mend().changes()).singleElement().asString().contains("Run shardCollection again");
+
+        CollectionRouting sharded = routing("db.c", OLD, 101, 2, "a", "b");
+        sharded.entry().putAll(Fields.of("unique", true, "noBalance", false));
+        b.cached.add(sharded);
+        assertThat(only().entry())
+                .doesNotContainKey("unsplittable")
+                .containsAllEntriesOf(Fields.of("unique", true, "noBalance", true));
+        assertThat(mend().changes()).containsExactly("db.c was sharded.");
+
+        sharded.entry().putAll(Fields.of("unsplittable", true));
+        assertRefused("has several ranges, but is not sharded");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"movePrimary", "reshardCollection", "refineCollectionShardKey", "aLaterReleasesCommand"})
     void anyOtherCommandIsRefusedUnlessItIsStillAtItsStart(String kind) {
@@ -196,10 +218,8 @@ class RoutingMendTest {
     }
 
     private RoutingMend.Mended mend() {
-        RoutingTables stored = new RoutingTables(
-                List.of(database("db", "a", 10)),
-                List.of(routing("db.c", OLD, 50, 5, "a", "b")),
-                List.of(Fields.of("ns", "db.c")));
+        RoutingTables stored =
+                new RoutingTables(List.of(database("db", "a", 10)), List.of(inStore), List.of(Fields.of("ns", "db.c")));
         return new RoutingMend(stored, List.of(a.witness(), b.witness()), at(100), NOW).run();
     }
 
