@@ -15,6 +15,7 @@ import cutline.base.SystemClock;
 import cutline.control.MemoryTable;
 import cutline.control.RowCopies;
 import cutline.kit.Lab;
+import cutline.kit.Mongosh;
 import cutline.kit.Opened;
 import cutline.kit.StoredObjects;
 import cutline.lab.sandbox.Await;
