@@ -114,7 +114,7 @@ The shard's agents tail that, and read a row again when it is named, or after 2 
 | Witnesses | Holder | Inserts the few real documents that make every multikey path, as those flags are in the catalog and not in the files |
 | Tripwire | Holder | Inserts one document of almost 16 MiB into `admin.cutline.tripwire.ID`, at time S. The built files hold it without that ballast |
 | Checkpoint | Each member | Once S is committed there: `fsync`, until its data folder shows a checkpoint at or after S |
-| Adopt | Each member | Reads its files again [unless they are fresh](../docs/files.md#damage-on-the-disk). In its turn it stops, tests its data folder offline, swaps the files in behind a barrier, and starts |
+| Adopt | Each member | Reads its files again [unless they are fresh](../docs/files-reference.md#damage-on-the-disk). In its turn it stops, tests its data folder offline, swaps the files in behind a barrier, and starts |
 | Verify | Each member | No ballast; counts, sizes and multikey flags as built |
 | Wait | Holder | For a verified majority, and for others unless they are [too slow](../docs/files.md#slow-members) |
 | Leave | Holder | Steps down a primary that lacks the files, and notes each late member. If one has no confirmed checkpoint, it writes the brake: 600 small updates of the tripwire, which only a member with the ballast is slow to apply |

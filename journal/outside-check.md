@@ -135,7 +135,7 @@ The false alarms and the runs cut short were the checker's mistakes above, since
 | A | `verify` reported a difference in a collection whose database was dropped while it ran | Fixed |
 | B | A restore's write block deadlocked with a prepared transaction, and the cluster stopped answering | Fixed |
 | C | A restore failed as dirty because a member with a new disk became primary during the switch | Fixed |
-| D | Staging collections were still there 4 s after a `cancel`, and went later. [restore.md](../docs/restore.md#stale-holders) allows a late one 10 s, and the checker allowed none | The check was wrong: see below |
+| D | Staging collections were still there 4 s after a `cancel`, and went later. [restore.md](../docs/restore-interference.md#stale-holders) allows a late one 10 s, and the checker allowed none | The check was wrong: see below |
 
 ## The third pass
 
@@ -615,8 +615,8 @@ The names are those that it prints.
 | `ONE_OUTCOME` | A failed backup never becomes done, nor the reverse. | All answers about one id must agree, on its time too. `cancel` races the end of backups. |
 | `RESTORE` | A restore reports success at exactly T or reports failure, never success over a mixed state. | After each restore, [the judge](../docs/sandbox.md#the-judge) compares documents, options, indexes, views and shard keys with its snapshot at T. |
 | | `--only`, `--as` and `--id` change nothing else, and lose no write to the rest. A refused or cancelled restore changes nothing. | The same, against a snapshot from just before. |
-| | A client's [write to staging](../docs/restore.md#writes-to-staging) fails the restore, or is repaired. | The restore must fail, or pass the same comparison. If it fails as dirty, another restore must repair the cluster. |
-| | A [late staging collection](../docs/restore.md#stale-holders) goes 10 s after the restore ends. | After a restore that changed nothing, `cutline.staging.*` collections are the only difference allowed. They must be gone in 2 minutes, with no load meanwhile: the 10 s, two of the longest faults, and an election. |
+| | A client's [write to staging](../docs/restore-interference.md#writes-to-staging) fails the restore, or is repaired. | The restore must fail, or pass the same comparison. If it fails as dirty, another restore must repair the cluster. |
+| | A [late staging collection](../docs/restore-interference.md#stale-holders) goes 10 s after the restore ends. | After a restore that changed nothing, `cutline.staging.*` collections are the only difference allowed. They must be gone in 2 minutes, with no load meanwhile: the 10 s, two of the longest faults, and an election. |
 | | The switch is one moment, and no write after it is lost. | One client inserts throughout. Its surviving inserts must be an unbroken tail. Other clients' writes from before that tail must be gone, and those after its start must stay. |
 | | No time within a switch is offered, even after the bucket has gone back. | No span of any `list` may reach from before a whole restore to after it. |
 | | A restore by files leaves nothing behind, whether it is done, failed or cancelled. | Within 2 minutes of the last fault, no data folder may have a side folder, and no member a tripwire. |
@@ -674,7 +674,7 @@ everything and from the peers are also made one way only.
 | A gap in the log, or a new shard, starts a new image; a scheduled backup runs once for each tick | [architecture.md](../docs/architecture.md) |
 | A successor keeps committed chunks; no agent holds a shard in memory | [architecture.md](../docs/architecture.md) |
 | Restoring into another cluster writes nothing to the source's store; `--users`, `--dry-run` and TTL; a dirty cluster refuses backups | [restore.md](../docs/restore.md) |
-| A change to staging's options or shard key fails a restore, as does a write to it that the oplog has since lost | [restore.md](../docs/restore.md#writes-to-staging) |
+| A change to staging's options or shard key fails a restore, as does a write to it that the oplog has since lost | [restore.md](../docs/restore-interference.md#writes-to-staging) |
 | `verify` names each damaged object and the times that it spoils | [records.md](../docs/records.md) |
 | Flipped bits, and sampled documents that differ from the cluster's, are withdrawn and followed by a new image | [self-check.md](../docs/self-check.md) |
 | Arbiters and hidden, delayed or index-less members; odd names and metadata; agents of two releases together | [deploy.md](../docs/deploy.md), [coverage.md](../docs/coverage.md) |

@@ -173,7 +173,7 @@ It ends when a survey after a rewrite finds nothing, and rewrites at most five t
 
 ## Rarer causes of a load
 
-Besides [the usual causes](../docs/rewind.md#in-place-or-through-staging), a rewind loads a collection if it:
+Besides [the usual causes](../docs/rewind-reference.md#in-place-or-through-staging), a rewind loads a collection if it:
 
 - had an index at T that its shards did not agree on
 - has a date over 68 years old under a TTL index, with `--only`, which can hold expiry off no longer than that

@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
  * kind are not run.
  */
 final class Transcript {
-    private static final Pattern BLOCK = Pattern.compile("^```(sh|console)\n(.*?)^```", Pattern.DOTALL | Pattern.MULTILINE);
+    private static final Pattern BLOCK =
+            Pattern.compile("^```(sh|console)\n(.*?)^```", Pattern.DOTALL | Pattern.MULTILINE);
     private static final Pattern CLUSTER_TIME = Pattern.compile("\\b\\d{10},\\d+");
     private static final String OMISSION = "…";
     private static final Pattern VARYING = Pattern.compile(String.join(
