@@ -15,6 +15,7 @@ import cutline.restore.schema.Balancing;
 import cutline.restore.schema.RoutingEntries;
 import cutline.restore.schema.ZoneCommands;
 import cutline.restore.schema.Zones;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
         Set<BsonValue> passing = new HashSet<>();
         List<BsonDocument> entries = found.entries();
         Supplier<Map<Name, BsonDocument>> listed = Suppliers.memoize(new RoutingEntries(hosts)::all);
+        Map<String, Set<BsonDocument>> rangesNow = new HashMap<>();
         for (BsonDocument logged : entries) {
             ClusterTime time = OplogSince.timeOf(logged);
             for (BsonDocument write : ClientWrites.within(logged).toList()) {
@@ -70,7 +72,7 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
                     return Optional.of("perhaps on the shard that was removed at " + time);
                 } else if (kind.equals("i " + TAGS_NAME)) {
                     passing.add(body.get("_id"));
-                    undone = isInScope(Fields.text(body, "ns")) && !isInForce(body);
+                    undone = isInScope(Fields.text(body, "ns")) && !isStillThere(body, rangesNow) && !isInForce(body);
                 } else if (kind.equals("d " + TAGS_NAME)) {
                     undone = !passing.contains(body.get("_id")) && isBack(body, time);
                 } else if (kind.equals("u " + COLLECTIONS_NAME)) {
@@ -121,6 +123,13 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
                                 > explained
                 ? Optional.of("perhaps the removal of a zone range after " + OplogSince.timeOf(note))
                 : Optional.empty();
+    }
+
+    /** Writes are blocked, and the restore may have put thousands back. So each collection's ranges are read once. */
+    private boolean isStillThere(BsonDocument range, Map<String, Set<BsonDocument>> rangesNow) {
+        return rangesNow
+                .computeIfAbsent(Fields.text(range, "ns"), name -> Set.copyOf(hosts.config(TAGS, Fields.of("ns", name))))
+                .contains(range);
     }
 
     private boolean isInForce(BsonDocument range) {
