@@ -128,7 +128,8 @@ public record PlacementChanges(Hosts hosts, Scope scope) {
     /** Writes are blocked, and the restore may have put thousands back. So each collection's ranges are read once. */
     private boolean isStillThere(BsonDocument range, Map<String, Set<BsonDocument>> rangesNow) {
         return rangesNow
-                .computeIfAbsent(Fields.text(range, "ns"), name -> Set.copyOf(hosts.config(TAGS, Fields.of("ns", name))))
+                .computeIfAbsent(
+                        Fields.text(range, "ns"), name -> Set.copyOf(hosts.config(TAGS, Fields.of("ns", name))))
                 .contains(range);
     }
 

@@ -100,9 +100,7 @@ final class ForecastBuilder {
                     collection.source().indexes());
             total = total.plus(sizes.of(part));
         }
-        workload.stage(collection.isSharded());
-        workload.layOut(collection.ranges().size());
-        account(collection.name());
+        stage(collection);
         lines.add(new Line(collection.name().visible(), Action.LOAD, total.documents(), total.bytes(), why));
     }
 
@@ -135,9 +133,7 @@ final class ForecastBuilder {
             }
             total = total.plus(sizes.of(part));
         }
-        workload.stage(collection.isSharded());
-        workload.layOut(collection.ranges().size());
-        account(collection.name());
+        stage(collection);
         written.addAll(Sets.difference(owners, routes.loaded().keySet()));
         String detail = serverBuilt.entrySet().stream()
                 .map(index -> "the server builds " + index.getKey() + " (" + index.getValue() + ")")
@@ -146,6 +142,16 @@ final class ForecastBuilder {
             detail += adding(Workload.costOfServerBuilds(amountsByShard(collection), specs));
         }
         lines.add(new Line(collection.name().visible(), Action.WRITE, total.documents(), total.bytes(), detail));
+    }
+
+    private void stage(Planned collection) {
+        workload.stage(collection.isSharded(), collection.source().indexes().size());
+        workload.layOut(collection.ranges().size());
+        Sharding sharding = collection.source().sharding();
+        if (sharding != null && collection.isSharded()) {
+            workload.setZones(sharding.zones().size());
+        }
+        account(collection.name());
     }
 
     private Collection<Amount> amountsByShard(Planned collection) {
@@ -251,6 +257,7 @@ final class ForecastBuilder {
         if (method != Request.Method.REWIND && desired.scope().whole() && together >= Swap.MANY) {
             workload.renameTogether(together);
         }
+        addDatabases();
         addViews();
         addScripts();
         lines.sort(Comparator.comparing(Line::name));
@@ -322,10 +329,17 @@ final class ForecastBuilder {
                 .forEach(name -> lines.add(new Line(name, Action.DROP, 0, 0, "stored scripts")));
     }
 
+    private void addDatabases() {
+        Set<String> present = live.collections().keySet().stream().map(Name::db).collect(Collectors.toSet());
+        workload.createDatabases(
+                Sets.difference(desired.primaryShards().keySet(), present).size());
+    }
+
     private void addViews() {
         desired.views().forEach((name, view) -> {
             BsonDocument present = live.views().get(name);
             if (present == null || !Definitions.sameView(view.options(), present)) {
+                workload.defineView();
                 lines.add(new Line(name, present == null ? Action.CREATE : Action.REDEFINE, 0, 0, "a view"));
             }
         });

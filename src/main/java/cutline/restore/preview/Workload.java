@@ -12,6 +12,7 @@ import cutline.hardware.Hardware;
 import cutline.hardware.Limit;
 import cutline.job.Measuring;
 import cutline.restore.preview.Timing.Work;
+import cutline.restore.protocol.Swap;
 import cutline.restore.rewind.RewindPlanner;
 import cutline.restore.schema.IndexKind;
 import java.time.Duration;
@@ -66,8 +67,15 @@ final class Workload {
     // The config group has no part in an unsharded collection's staging or renaming.
     private static final double SECONDS_TO_STAGE_SHARDED = 0.15;
     private static final double SECONDS_TO_SWAP_SHARDED = 0.15;
-    private static final double SECONDS_TO_STAGE = 0.02;
     private static final double SECONDS_TO_SWAP = 0.002;
+
+    // See journal/forecast.md#many-tables. A collection has a table, and one more for each index.
+    private static final double SECONDS_TO_CREATE_A_TABLE = 0.007;
+    private static final double SECONDS_TO_RESTART_WITH_A_TABLE = 0.003;
+    private static final double SECONDS_TO_STAGE_AMONG_MANY = 0.05;
+    private static final double SECONDS_TO_CREATE_A_DATABASE = 0.012;
+    private static final double SECONDS_TO_DEFINE_A_VIEW = 0.012;
+    private static final double SECONDS_TO_SET_A_ZONE_RANGE = 150e-6;
 
     // See journal/renames-together.md and journal/many-ranges.md.
     private static final double SECONDS_TO_SWAP_TOGETHER = 0.012;
@@ -94,6 +102,9 @@ final class Workload {
 
     private final Map<String, Double> coreSecondsWriting = new HashMap<>();
     private final Map<String, Long> writtenBytes = new HashMap<>();
+
+    private final Map<String, Integer> writtenTables = new HashMap<>();
+    private int stagedSharded;
 
     private final double slowness;
     private final Function<String, FillRates> ratesOfShard;
@@ -133,6 +144,7 @@ final class Workload {
         }
         coreSecondsWriting.merge(shard, coreSeconds, Double::sum);
         writtenBytes.merge(shard, amount.bytes(), Long::sum);
+        writtenTables.merge(shard, 1 + written.size(), Integer::sum);
         add(shard, Work.INDEXING, secondsOfServerBuilds(amount, serverBuilt));
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
     }
@@ -175,10 +187,13 @@ final class Workload {
                 .sum();
     }
 
-    /** What files cost on a shard whatever their size. */
+    /** What files cost on a shard whatever their size. After every {@link #write}. */
     void restart(String shard, int inTurn) {
         add(shard, Work.STARTING, SECONDS_TO_BEGIN_BUILDING);
-        add(shard, Work.RESTARTING, inTurn * SECONDS_TO_RESTART);
+        add(
+                shard,
+                Work.RESTARTING,
+                inTurn * (SECONDS_TO_RESTART + writtenTables.getOrDefault(shard, 0) * SECONDS_TO_RESTART_WITH_A_TABLE));
     }
 
     void decode(String shard, long bytes) {
@@ -230,10 +245,29 @@ final class Workload {
         add(shard, Work.REWRITING, price.toMillis() / 1000.0);
     }
 
-    void stage(boolean sharded) {
+    void stage(boolean sharded, int indexes) {
         ofLeader.putIfAbsent(Work.STAGING, SECONDS_TO_BEGIN_STAGING);
-        ofLeader.merge(Work.STAGING, sharded ? SECONDS_TO_STAGE_SHARDED : SECONDS_TO_STAGE, Double::sum);
+        ofLeader.merge(Work.STAGING, (1 + indexes) * SECONDS_TO_CREATE_A_TABLE, Double::sum);
+        if (sharded) {
+            stagedSharded++;
+            ofLeader.merge(
+                    Work.STAGING,
+                    stagedSharded < Swap.MANY ? SECONDS_TO_STAGE_SHARDED : SECONDS_TO_STAGE_AMONG_MANY,
+                    Double::sum);
+        }
         swap(sharded);
+    }
+
+    void createDatabases(long databases) {
+        ofLeader.merge(Work.STAGING, databases * SECONDS_TO_CREATE_A_DATABASE, Double::sum);
+    }
+
+    void defineView() {
+        ofLeader.merge(Work.SWITCHING, SECONDS_TO_DEFINE_A_VIEW, Double::sum);
+    }
+
+    void setZones(int ranges) {
+        ofLeader.merge(Work.SWITCHING, ranges * SECONDS_TO_SET_A_ZONE_RANGE, Double::sum);
     }
 
     /** For a sharded collection that was given to {@link #stage}. */

@@ -60,7 +60,30 @@ class WorkloadTest {
     void filesAreForecastWithinHalfAgainOfWhatWasMeasured(double gigabytes, int cores, int indexes, double seconds) {
         Workload files = on(1, Hardware.unmeasured(cores));
         files.write("s", new Amount((long) (gigabytes * 1e6), (long) (gigabytes * 1e9)), ordinary(indexes), List.of());
-        files.stage(false);
+        files.stage(false, indexes);
+        files.restart("s", 1);
+
+        assertThat(files.timing().total().toMillis() / 1000.0).isBetween(seconds / 1.5, seconds * 1.5);
+    }
+
+    /** The shapes {@code departments}, {@code tenants}, {@code databases} and {@code sharded} of the benchmark. */
+    @ParameterizedTest
+    @CsvSource({
+        "250, 3, 1000, 1, 0, false, 18.8",
+        "1000, 4, 40, 50, 0, false, 46.6",
+        "500, 2, 50, 500, 500, false, 25.5",
+        "500, 3, 25, 20, 0, true, 44.9"
+    })
+    void andSoAreThoseOfManyCollections(
+            int collections, int indexes, int documents, int databases, int views, boolean sharded, double seconds) {
+        Workload files = on(1, Hardware.unmeasured(4));
+        for (int number = 0; number < collections; number++) {
+            files.write("s", new Amount(documents, 1000L * documents), ordinary(indexes), List.of());
+            files.stage(sharded, indexes);
+        }
+        files.renameTogether(sharded ? collections : 0);
+        files.createDatabases(databases);
+        IntStream.range(0, views).forEach(_ -> files.defineView());
         files.restart("s", 1);
 
         assertThat(files.timing().total().toMillis() / 1000.0).isBetween(seconds / 1.5, seconds * 1.5);
@@ -75,7 +98,7 @@ class WorkloadTest {
             files.write(shard, new Amount(2_000_000, 2_100_000_000), ordinary(3), List.of());
             files.restart(shard, 3);
         });
-        files.stage(true);
+        files.stage(true, 3);
 
         assertThat(files.timing().total().toMillis() / 1000.0).isBetween(83 / 1.5, 83 * 1.5);
     }
@@ -106,7 +129,7 @@ class WorkloadTest {
         IntStream.range(0, shards)
                 .forEach(shard ->
                         load.load("s" + shard, new Amount(megabytes * 1000, megabytes * 1_000_000), ordinary(3)));
-        load.stage(true);
+        load.stage(true, 3);
 
         assertThat(load.timing().total().toMillis() / 1000.0).isBetween(seconds / 1.5, seconds * 1.5);
     }
