@@ -33,7 +33,7 @@ import cutline.restore.files.ShardRoutes;
 import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
 import cutline.restore.protocol.BlockBudget;
-import cutline.restore.protocol.RewoundTimes;
+import cutline.restore.protocol.PostponedBlock;
 import cutline.restore.verify.SharedSums;
 import cutline.standby.StandbyJobs;
 import cutline.standby.Standbys;
@@ -76,7 +76,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
                             SharedSums.KIND.name(),
                             ClusterErasures.FEATURE,
                             BlockBudget.FEATURE,
-                            RewoundTimes.FEATURE,
+                            PostponedBlock.FEATURE,
                             NameChoice.FEATURE,
                             ShardRoutes.FEATURE,
                             ClusterAt.HELD_PARTS_FEATURE),

@@ -25,7 +25,7 @@ public final class ArchiveView {
     private final Supplier<Window> window;
     private final Supplier<List<Withdrawal>> withdrawals;
     private final Predicate<Withdrawal> heeded;
-    private final boolean amidRewinds;
+    private final boolean amidPartialRestores;
     private final Supplier<KeptList> kept;
 
     private record Member(Group group, Supplier<GroupView> view) {}
@@ -41,8 +41,8 @@ public final class ArchiveView {
             List<Member> members,
             Supplier<List<Withdrawal>> withdrawals,
             Predicate<Withdrawal> heeded,
-            boolean amidRewinds) {
-        this.amidRewinds = amidRewinds;
+            boolean amidPartialRestores) {
+        this.amidPartialRestores = amidPartialRestores;
         this.withdrawals = withdrawals;
         this.heeded = heeded;
         this.kept = Suppliers.memoize(archive.keptBackups()::read);
@@ -85,7 +85,7 @@ public final class ArchiveView {
                         .toList(),
                 withdrawals,
                 heeded,
-                amidRewinds);
+                amidPartialRestores);
     }
 
     /**
@@ -104,7 +104,7 @@ public final class ArchiveView {
                 members,
                 Suppliers.memoize(() -> LaterNames.addedTo(withdrawals.get(), this)),
                 heeded.and(concerns).and(each -> !each.isForDamage()),
-                amidRewinds);
+                amidPartialRestores);
     }
 
     /** The same for a reader of single documents, who is refused by each one that is in doubt. */
@@ -116,16 +116,16 @@ public final class ArchiveView {
 
     /**
      * For a reader who has named a time, and puts no whole collection back in place. Its window also takes in the times at which a
-     * rewind was at work among clients.
+     * partial restore was at work.
      */
-    public ArchiveView amidRewinds() {
+    public ArchiveView amidPartialRestores() {
         return new ArchiveView(archive, ledger, members, withdrawals, heeded, true);
     }
 
-    /** If a rewind was at work among clients at {@code time}, the last moment before it changed anything. */
-    public Optional<ClusterTime> beforeRewindAt(ClusterTime time) {
+    /** If a partial restore was at work at {@code time}, the last moment before it changed anything. */
+    public Optional<ClusterTime> beforePartialRestoreAt(ClusterTime time) {
         return ledger.dirty().stream()
-                .filter(span -> span.isReadableAt(time))
+                .filter(span -> span.contains(time) && isPartial(span))
                 .map(DirtySpan::after)
                 .reduce(ClusterTime::min);
     }
@@ -135,12 +135,12 @@ public final class ArchiveView {
         List<Member> assumed = Streams.zip(groups().stream(), coverages.stream(), GroupView::new)
                 .map(view -> new Member(view.group(), () -> view))
                 .toList();
-        return new ArchiveView(archive, ledger, assumed, withdrawals, heeded, amidRewinds);
+        return new ArchiveView(archive, ledger, assumed, withdrawals, heeded, amidPartialRestores);
     }
 
     /** Its window has all that is stored, withdrawn or not. */
     public ArchiveView ignoringWithdrawals() {
-        return new ArchiveView(archive, ledger, members, withdrawals, _ -> false, amidRewinds);
+        return new ArchiveView(archive, ledger, members, withdrawals, _ -> false, amidPartialRestores);
     }
 
     /**
@@ -154,7 +154,7 @@ public final class ArchiveView {
                 members,
                 withdrawals,
                 heeded.and(each -> each.cause() != null),
-                amidRewinds);
+                amidPartialRestores);
     }
 
     /** The withdrawals that cover a time which has not expired, each with its end as it stands now. */
@@ -356,9 +356,12 @@ public final class ArchiveView {
                 .filter(heeded)
                 .map(each -> new DirtySpan(
                         each.reason(), each.after(), each.through().next()));
-        Stream<DirtySpan> mixed =
-                ledger.dirty().stream().flatMap(span -> amidRewinds ? span.unreadablePart().stream() : Stream.of(span));
+        Stream<DirtySpan> mixed = ledger.dirty().stream().filter(span -> !amidPartialRestores || !isPartial(span));
         return Stream.concat(mixed, withdrawn).toList();
+    }
+
+    private boolean isPartial(DirtySpan span) {
+        return span.isPartialAmong(ledger.dirty());
     }
 
     private static Supplier<List<Withdrawal>> readAhead(Archive archive) {
@@ -390,7 +393,7 @@ public final class ArchiveView {
                 ledger.dirty().stream().filter(span -> span.contains(time)).toList();
         if (!restores.isEmpty()) {
             return "a restore was changing the cluster then"
-                    + (restores.stream().allMatch(span -> span.isReadableAt(time))
+                    + (restores.stream().allMatch(this::isPartial)
                             ? ", so only " + DirtySpan.READERS + " reach it"
                             : "");
         }

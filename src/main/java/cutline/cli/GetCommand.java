@@ -72,7 +72,7 @@ final class GetCommand implements Runnable {
     }
 
     private BsonDocument find(ArchiveView view, MongoNamespace name, TypedId id) {
-        ClusterAt cluster = ClusterAt.of(view, time != null ? time : Reading.newest(view));
+        ClusterAt cluster = ClusterAt.of(view, time != null ? time : newestUnmixed(view));
         Lookup lookup = new Lookup(cluster.withErased(), collection(cluster, name, id));
         List<Found> found = lookup.find(id.readings()).stream()
                 .filter(each -> shard == null || each.shard().equals(shard))
@@ -93,6 +93,12 @@ final class GetCommand implements Runnable {
                     + " each had a document with this _id; choose one with --shard");
         }
         return found.getFirst().document();
+    }
+
+    /** A time within a restore is only for one who names it. */
+    private static ClusterTime newestUnmixed(ArchiveView view) {
+        ClusterTime newest = Reading.newest(view);
+        return view.beforePartialRestoreAt(newest).orElse(newest);
     }
 
     private static CollectionAt collection(ClusterAt cluster, MongoNamespace name, TypedId id) {

@@ -98,7 +98,7 @@ final class TypedName {
 
     /** The names in use at {@code times}, and at the newest time that is stored. */
     static Set<String> namesAt(ArchiveView view, List<ClusterTime> times) {
-        ArchiveView stored = view.ignoringWithdrawals().amidRewinds();
+        ArchiveView stored = view.ignoringWithdrawals().amidPartialRestores();
         Set<String> names = new HashSet<>();
         Stream.concat(times.stream(), Stream.of(Reading.newest(stored)))
                 .filter(stored.window()::contains)
@@ -121,7 +121,7 @@ final class TypedName {
 
     /** The names that a restore can bring from {@code time}, or replace in the live cluster. */
     static Set<String> namesIn(ArchiveView view, ClusterTime time, Hosts hosts) {
-        ClusterAt past = ClusterAt.of(view.ignoringWithdrawals().amidRewinds(), time);
+        ClusterAt past = ClusterAt.of(view.ignoringWithdrawals().amidPartialRestores(), time);
         LiveCatalog live = LiveCatalog.read(hosts, _ -> true);
         Set<String> names = new HashSet<>();
         add(

@@ -44,18 +44,26 @@ public final class DirtySpans {
                         span.operation().equals(operation) && span.until().equals(ClusterTime.MAX));
     }
 
-    /** Whether a restore that failed has left a span which no reader gets past, not even one who names a time. */
-    public boolean hasAnotherHidingThePresent(String operation) {
-        return read().stream()
-                .anyMatch(span -> !span.operation().equals(operation)
-                        && span.isOpen()
-                        && !ClusterTime.MAX.equals(span.readableThrough()));
+    /** Whether a span is open which no reader gets past, not even one who names a time. */
+    public boolean hideThePresent() {
+        List<DirtySpan> spans = read();
+        return spans.stream().anyMatch(span -> span.isOpen() && !span.isPartialAmong(spans));
     }
 
     /** Only an operation's first call counts, and none after {@link #abandon}. */
     public void begin(String operation, ClusterTime after) {
         update(spans -> {
             spans.putIfAbsent(operation, new DirtySpan(operation, after, ClusterTime.MAX));
+            return spans;
+        });
+    }
+
+    /** The same for a restore that {@linkplain DirtySpan#isPartialAmong is partial}. */
+    public void beginPartial(String operation, ClusterTime after) {
+        update(spans -> {
+            DirtySpan mark = spans.computeIfAbsent(operation, _ -> new DirtySpan(operation, after, ClusterTime.MAX))
+                    .partialMark();
+            spans.putIfAbsent(mark.operation(), mark);
             return spans;
         });
     }
@@ -72,14 +80,6 @@ public final class DirtySpans {
     public void mark(List<String> names, ClusterTime after) {
         update(spans -> {
             names.forEach(name -> spans.putIfAbsent(name, new DirtySpan(name, after, after.next())));
-            return spans;
-        });
-    }
-
-    /** See {@link DirtySpan#readableThrough}. */
-    public void makeReadable(String operation, ClusterTime through) {
-        update(spans -> {
-            spans.computeIfPresent(operation, (_, span) -> span.madeReadableThrough(through));
             return spans;
         });
     }
@@ -122,8 +122,7 @@ public final class DirtySpans {
                 // An abandoned span is empty here, and may lie before the ledger's.
                 return namesake == null
                         ? span
-                        : span.endedAt(namesake.until().max(span.after().next()))
-                                .madeReadableThrough(namesake.readableThrough());
+                        : span.endedAt(namesake.until().max(span.after().next()));
             });
             missing.values().stream()
                     .filter(span -> span.until().isAfter(state.floor()))

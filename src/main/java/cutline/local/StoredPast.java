@@ -49,7 +49,7 @@ public final class StoredPast {
         this.archive = new Archive(store);
         this.summary = null;
         this.erasures = archive.erasures().from(time);
-        this.cluster = Reading.of(store, view -> ClusterAt.of(scope.narrow(view).amidRewinds(), time))
+        this.cluster = Reading.of(store, view -> ClusterAt.of(scope.narrow(view).amidPartialRestores(), time))
                 .leavingOut(erasures);
     }
 

@@ -46,7 +46,7 @@ final class Revocations {
         if (view.withdrawnOnRecord().stream().anyMatch(withdrawal -> withdrawal.contains(time))) {
             List<String> names = chosen.names();
             view.aboutPart(withdrawal -> asked.reads(withdrawal) || withdrawal.concerns(names))
-                    .amidRewinds()
+                    .amidPartialRestores()
                     .groupsAt(time);
         }
     }

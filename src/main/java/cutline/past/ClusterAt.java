@@ -227,10 +227,11 @@ public final class ClusterAt {
         return groups.time();
     }
 
-    /** If a rewind was at work among clients at this time, the cluster as that found it. */
-    public Optional<ClusterAt> beforeRewind() {
+    /** If a partial restore was at work at this time, the cluster as that found it. */
+    public Optional<ClusterAt> beforePartialRestore() {
         return Optional.ofNullable(source)
-                .flatMap(view -> view.beforeRewindAt(time()).map(before -> of(view.ignoringWithdrawals(), before)));
+                .flatMap(view ->
+                        view.beforePartialRestoreAt(time()).map(before -> of(view.ignoringWithdrawals(), before)));
     }
 
     public boolean isSharded() {

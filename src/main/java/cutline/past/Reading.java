@@ -66,7 +66,7 @@ public final class Reading {
 
     /** For work whose time was checked at its start. Refusing it now could leave a cluster half restored. */
     public static ArchiveView underWay(Archive archive) {
-        return archive.viewOnDemand().ignoringWithdrawals().amidRewinds();
+        return archive.viewOnDemand().ignoringWithdrawals().amidPartialRestores();
     }
 
     /** Only for {@link ClusterAt#readAhead}, before a restore's own summary is known. It has the leading group and {@code shard}. */

@@ -187,7 +187,11 @@ public record ExpiryRule(Archive archive, Duration retain, boolean locksKept) {
                                 !backup.bases().isEmpty() || !endOf(backup).isBefore(floor))
                         .toList())
                 .withDirty(ledger.dirty().stream()
-                        .filter(span -> span.until().isAfter(floor) || AwaitedBase.isName(span.operation()))
+                        .filter(span -> span.until().isAfter(floor)
+                                || AwaitedBase.isName(span.operation())
+                                || ledger.dirty().stream()
+                                        .anyMatch(marked ->
+                                                marked.until().isAfter(floor) && span.isMarkOf(marked.operation())))
                         .toList());
     }
 

@@ -71,7 +71,7 @@ class EmptiedShardTest {
 
     @Test
     void aWholeRestoreEndsItAndAPartialOneDoesNot() {
-        restores = List.of(new DirtySpan("r", at(70), at(75), List.of("shop"), null));
+        restores = List.of(new DirtySpan("r", at(70), at(75), List.of("shop")));
         assertThat(find(LOST, REBUILT)).hasSize(1);
 
         restores = List.of(new DirtySpan("r", at(70), at(75)));

@@ -3,14 +3,17 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
+import cutline.control.DirtySpans;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -69,6 +72,61 @@ class PartialSwitchIT {
 
         kept.addAll(ids(db, "orders"));
         assertThat(kept).containsAll(acknowledged);
+    }
+
+    /** The rewind has to load the collection, as its options have changed. */
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind"})
+    void aWriteThatAQuietSwitchDiscardsStaysAtItsTime(String method) {
+        Rewinding db = Rewinding.in(sandbox, "discarded_" + method);
+        String orders = db.db() + ".orders";
+        db.shardByK("orders");
+        db.move("orders", 10, 20, 1, true);
+        db.insert("orders", 1, _ -> "{_id: 0, k: 0}");
+        Snapshot good = db.remember();
+        db.run("{collMod: 'orders', validator: {k: {$gte: 0}}}");
+        Cli.Running restore;
+        String written;
+        try (Trap rename = Trap.on(db.restoring().client(), "renameCollection");
+                ClientSession session = db.restoring().client().startSession()) {
+            restore = sandbox.cli()
+                    .start(Rewinding.restore(good, "--yes", "--json", "--only", orders, "--method", method));
+            rename.awaitHits(1);
+            db.collection("orders").insertOne(session, withId(1).append("k", new BsonInt32(1)));
+            db.collection("orders").insertOne(session, withId(2).append("k", new BsonInt32(11)));
+            written = ClusterTime.of(session.getOperationTime()).toString();
+        }
+        String reason = restore.await().succeeded().json().getString("reason");
+        assertThat(ids(db, "orders")).containsExactly(0);
+
+        sandbox.cli().json("restore", "--time", written, "--only", orders, "--as", db.db() + ".then", "--yes");
+        sandbox.cli().json("restore", "--time", written, "--only", orders, "--id", "2", "--yes");
+
+        assertThat(ids(db, "then")).containsExactlyInAnyOrder(0, 1, 2);
+        assertThat(ids(db, "orders")).containsExactlyInAnyOrder(0, 2);
+        assertThat(reason).contains("What clients wrote meanwhile").doesNotContain("blocked");
+        assertThat(sandbox.cli().json("history", orders, "--id", "1").getList("versions", Document.class))
+                .extracting(version -> version.getString("change"))
+                .startsWith("inserted");
+        Attempts.assertRefused(
+                sandbox.cli().run("restore", "--time", written, "--only", orders, "--yes", "--json"),
+                "a restore was changing the cluster then");
+    }
+
+    /** Release 0.3.1 leaves such a span when its restore fails. */
+    @Test
+    void aQuietSwitchIsBlockedIfAnEarlierSpanHidesItsTimes() {
+        Rewinding db = withCollections("hidden", "orders");
+        Snapshot good = db.remember();
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            new DirtySpans(cluster.control()).begin("unfinished", ClusterTime.of(good.time()));
+        }
+
+        assertThat(db.restoring()
+                        .restore(good, "--only", "hidden.orders", "--no-undo")
+                        .getString("reason"))
+                .contains("blocked");
     }
 
     @Test

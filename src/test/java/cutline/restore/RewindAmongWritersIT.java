@@ -70,7 +70,7 @@ final class RewindAmongWritersIT {
         Document result = rewind.await().succeeded().json();
 
         shop.restoring().assertHolds(good);
-        assertThat(result.getString("reason")).contains("blocked for under", "What clients wrote while it rewound");
+        assertThat(result.getString("reason")).contains("blocked for under", "What clients wrote meanwhile");
         assertThat(sandbox.cli().run("events").out()).contains("blocked for the last round");
         assertOnlyReadAt(amid);
         assertCopiedWithTheUsersSettingsAt(amid);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.archive.Base;
+import cutline.archive.DirtySpan;
 import cutline.archive.GroupView;
 import cutline.archive.Layers;
 import cutline.archive.Outcome;
@@ -83,6 +84,25 @@ class RetentionGuardsTest {
 
         assertThat(new ExpiryRule(archive, Compactor.WEEK).apply().floor()).isLessThan(clean);
         assertThat(archive.view().window().spans().getFirst().from()).isEqualTo(clean);
+    }
+
+    @Test
+    void aPartialRestoresMarkLastsAsLongAsItsSpan() {
+        group.done("old", group.copy("old", 1));
+        DirtySpan span = new DirtySpan("restore", group.now(), ClusterTime.MAX);
+        archive.ledger().update(ledger -> ledger.withDirty(List.of(span, span.partialMark())));
+        group.advance(15 * DAY, 10);
+        ClusterTime clean = group.now();
+        archive.ledger().endDirty(clean);
+        backUpAfterDays(5);
+
+        assertThat(new ExpiryRule(archive, Compactor.WEEK).apply().floor())
+                .isBetween(span.after().next(), clean);
+        assertThat(archive.view().amidPartialRestores().window().contains(clean.previous()))
+                .isTrue();
+
+        backUpAfterDays(20);
+        assertThat(new ExpiryRule(archive, Compactor.WEEK).apply().dirty()).isEmpty();
     }
 
     @Test

@@ -9,7 +9,6 @@ import cutline.control.DirtySpans;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.past.Name;
-import cutline.restore.plan.Request;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.State;
 import java.util.ArrayList;
@@ -34,6 +33,7 @@ final class ExactOrFailed {
     private final NavigableMap<ClusterTime, String> repairs = new TreeMap<>();
 
     private final Set<String> fromAnotherStore = new HashSet<>();
+    private final Set<String> whole = new HashSet<>();
     private final NavigableMap<ClusterTime, String> liveChanges = new TreeMap<>();
 
     /** The partial restores that have succeeded. */
@@ -58,6 +58,9 @@ final class ExactOrFailed {
         }
         Violation.unless(
                 state.verdict() != null || !verdicts.containsKey(restore), this, "%s ran a second time", restore);
+        if (state.request().scope().whole()) {
+            whole.add(restore);
+        }
         if (state.request().from() != null) {
             fromAnotherStore.add(restore);
         }
@@ -184,40 +187,25 @@ final class ExactOrFailed {
         Violation.unless(world.archive.ledger().read().pins().isEmpty(), this, "a pin outlasts its restore");
     }
 
-    /** What clients wrote until a partial rewind's switch can be read, and no change of a collection's name can. */
-    void checkTimesAmidRewinds() {
-        Window readable = world.archive.view().amidRewinds().window();
+    /** What clients wrote during a partial restore can be read, whatever became of it. No time within a whole one can. */
+    void checkTimesAmidRestores() {
+        Window readable = world.archive.view().amidPartialRestores().window();
         Window logged = world.archive.viewWithDirtySpans().window();
-        partial.forEach((restore, state) -> {
-            if (state.request().method() != Request.Method.REWIND) {
-                return;
-            }
-            // An earlier restore's span hides these times. So the block must come first, if clients are at work by
-            // then.
-            boolean repairs = !postponed.contains(restore)
-                    && logged.contains(state.block().at())
-                    && !readable.contains(state.block().at());
-            world.cluster
-                    .history()
-                    .subMap(state.block().at(), false, state.frozen().at(), true)
-                    .forEach((time, change) -> Violation.unless(
-                            repairs || change.restore() != null || readable.contains(time) || !logged.contains(time),
-                            this,
-                            "%s took back a write of %s, which cannot be read",
-                            restore,
-                            time));
-        });
-        liveChanges.keySet().stream()
-                .filter(world.cluster.history()::containsKey)
-                .forEach(time -> {
-                    Contents before =
-                            world.cluster.history().lowerEntry(time).getValue().result();
-                    boolean switches = !before.collections()
-                            .keySet()
-                            .equals(world.cluster.at(time).collections().keySet());
-                    Violation.unless(
-                            !switches || !readable.contains(time), this, "%s can be read, within a switch", time);
-                });
+        partial.forEach((restore, state) -> world.cluster
+                .history()
+                .subMap(state.block().at(), false, state.verdict().cleanAt(), true)
+                .forEach((time, change) -> Violation.unless(
+                        change.restore() != null || readable.contains(time) || !logged.contains(time),
+                        this,
+                        "%s may have discarded a write of %s, which cannot be read",
+                        restore,
+                        time)));
+        liveChanges.forEach((time, restore) -> Violation.unless(
+                !whole.contains(restore) || !readable.contains(time),
+                this,
+                "%s can be read, within the whole restore %s",
+                time,
+                restore));
     }
 
     private void checkSuccess(ClusterTime cleanAt, String restore) {

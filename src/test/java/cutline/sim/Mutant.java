@@ -66,15 +66,10 @@ enum Mutant {
             "restore/protocol/Leader.java",
             "if (!state().block().asked()) {",
             "if (!state().block().asked()) { leadership.advance(state -> state.with(new State.Block(false, true, target.now(), blockedAt()))); return; } else {"),
-    NO_READABLE_TIMES("restore/protocol/TargetArchive.java", "if (state.hasRewoundAPart()) {", "if (false) {"),
-    READABLE_ONLY_WITHOUT_A_BLOCK(
-            "restore/protocol/TargetArchive.java", "state.hasRewoundAPart()", "state.hasRewoundAmongClients()"),
-    POSTPONES_IN_A_REPAIR(
-            "restore/protocol/RewoundTimes.java",
-            "new DirtySpans(control).hasAnotherHidingThePresent(operation)",
-            "false"),
+    NO_READABLE_TIMES("archive/ArchiveView.java", "!amidPartialRestores || !isPartial(span)", "true"),
+    READABLE_WHOLE_RESTORES("restore/protocol/TargetArchive.java", "if (scope.whole()) {", "if (false) {"),
     POSTPONES_BESIDE_AN_OLDER_AGENT(
-            "restore/protocol/RewoundTimes.java", "LiveAgents.of(control).allSupport(FEATURE)", "true"),
+            "restore/protocol/PostponedBlock.java", "LiveAgents.of(control).allSupport(FEATURE)", "true"),
     NO_EMPTYING("restore/files/GroupFiles.java", "steps.emptyStaging(plan);", ""),
     NO_WAIT_FOR_THE_ARMS("restore/files/FilesTasks.java", """
             FilesProgress::isPastRestarts);
@@ -181,14 +176,11 @@ enum Mutant {
         if (this == NO_ANSWER_TO_A_DOUBT) {
             return Simulation.CutOffBesideALag.class;
         }
-        if (this == NO_LATE_BLOCK
-                || this == LATE_BLOCK_NOT_SENT
-                || this == NO_READABLE_TIMES
-                || this == READABLE_ONLY_WITHOUT_A_BLOCK) {
+        if (this == NO_LATE_BLOCK || this == LATE_BLOCK_NOT_SENT || this == NO_READABLE_TIMES) {
             return RestoreSimulation.AmongClients.class;
         }
         String file = changes.getFirst().file();
-        if (file.endsWith("/RewoundTimes.java")) {
+        if (file.endsWith("/PostponedBlock.java")) {
             return RestoreSimulation.AmongFitfulClients.class;
         }
         if (file.startsWith("standby/")) {

@@ -267,7 +267,7 @@ public final class RestoreSimulation {
         requireDone(this::backup);
         exactOrFailed.check();
         restores.stream().filter(world.oneOperationAtATime.admitted()::contains).forEach(exactOrFailed::checkEnded);
-        exactOrFailed.checkTimesAmidRewinds();
+        exactOrFailed.checkTimesAmidRestores();
     }
 
     private void requireDone(Supplier<Operation> operations) {

@@ -22,7 +22,7 @@ final class RewindHolds {
     private final Map<UUID, CollectionAt> earlier;
 
     RewindHolds(ClusterAt past) {
-        this.earlier = past.beforeRewind().stream()
+        this.earlier = past.beforePartialRestore().stream()
                 .flatMap(before -> before.soundCollections().stream())
                 .collect(Collectors.toMap(CollectionAt::uuid, Function.identity()));
     }

@@ -95,9 +95,9 @@ public record Scope(
         return choice == null ? whole() : choice.only().isEmpty();
     }
 
-    /** {@code view} without the withdrawals of what this does not read. A copy may be of a time amid a rewind. */
+    /** {@code view} without the withdrawals of what this does not read. A copy may be of a time amid a partial restore. */
     public ArchiveView narrow(ArchiveView view) {
-        return whole() ? view : (as == null ? view : view.amidRewinds()).aboutPart(this::reads);
+        return whole() ? view : (as == null ? view : view.amidPartialRestores()).aboutPart(this::reads);
     }
 
     /** It asks the patterns too, as the fault may be that the store lacks a name which they would match. */

@@ -6,6 +6,7 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.Control;
+import cutline.control.DirtySpans;
 import cutline.control.Origin;
 import cutline.control.Origins;
 import cutline.control.Rows;
@@ -147,7 +148,7 @@ public final class Leader {
         // Only what comes after this is left to search while writes are blocked.
         route.requireStagingIntact(dispatcher);
         widerRepair.check(state());
-        enterBlocking(route.blocksWrites() || (needsQuietScope() && isInUse(began)));
+        enterBlocking(route.blocksWrites() || hidesItsTimes() || (needsQuietScope() && isInUse(began)));
     }
 
     /** Clients that an earlier block has turned away have left no trace since, and will be back. */
@@ -156,11 +157,13 @@ public final class Leader {
     }
 
     private void enterBlocking(boolean blocking) {
-        boolean postponed =
-                blocking && !route.blocksWrites() && route.canPostponeBlock(dispatcher) && !hidesRewoundTimes();
+        boolean postponed = blocking
+                && !route.blocksWrites()
+                && route.canPostponeBlock(dispatcher)
+                && PostponedBlock.isAllowed(control);
         if (blocking && !route.blocksWrites()) {
-            heldLease.post("clients are writing to " + scope() + ", so user writes will be blocked for the "
-                    + (postponed ? "last round" : "switch"));
+            heldLease.post("clients " + (hidesItsTimes() ? "may write" : "are writing") + " to " + scope()
+                    + ", so user writes will be blocked for the " + (postponed ? "last round" : "switch"));
             route.requireBlockable(dispatcher);
         }
         if (blocking && WayBack.isWanted(state())) {
@@ -178,21 +181,20 @@ public final class Leader {
     }
 
     /**
-     * Whether a write to the scope during an unblocked switch would do harm. No restorable time would have it, and its
+     * Whether a write to the scope during an unblocked switch would do harm. The time for undoing would lack it, and its
      * transaction could be kept in one collection and discarded in the next.
      */
     private boolean needsQuietScope() {
         return state().canLeaveMixture()
                 && !state().block().isDue()
                 && (!scope().isOneCollection()
-                        || hidesRewoundTimes()
                         || (WayBack.isWanted(state())
                                 && writableHistory.get().archive().isPresent()));
     }
 
-    private boolean hidesRewoundTimes() {
-        return state().request().method() == Request.Method.REWIND
-                && !RewoundTimes.willBeReadable(control, state().operation());
+    /** A restore that release 0.3.1 left unfinished does that, and then no time would have a write that this one discards. */
+    private boolean hidesItsTimes() {
+        return state().canLeaveMixture() && new DirtySpans(control).hideThePresent();
     }
 
     private boolean blockedByOperator() {
@@ -317,7 +319,7 @@ public final class Leader {
                 cleanAt,
                 route.remarks(),
                 proved.lostWrite(),
-                state().hasRewoundAmongClients() && !hidesRewoundTimes(),
+                !scope().whole() && !hidesItsTimes(),
                 plan.stream().anyMatch(swap -> swap.outgoing() != null));
         leadership.advance(state -> state.switched(cleanAt, remarks, inexact));
     }

@@ -23,7 +23,7 @@ final class Remarks {
 
     /**
      * @param lostWrite a write that came after the time for undoing, and was discarded
-     * @param readable whether it rewound among clients, at times that are served
+     * @param readable whether the times at which it worked are served
      */
     static String onSuccess(
             State state,
@@ -55,9 +55,8 @@ final class Remarks {
                                 ? "The moment just before it was not confirmed as restorable."
                                 : "It replaced no collection.");
         if (lostWrite.isPresent() && readable) {
-            remarks.add("What clients wrote while it rewound is at the times up to "
-                    + Objects.requireNonNull(state.frozen()).at() + ", which 'history' lists, and only "
-                    + DirtySpan.READERS + " reach.");
+            remarks.add("What clients wrote meanwhile is at its own times, before " + cleanAt
+                    + ", which 'history' lists, and only " + DirtySpan.READERS + " reach.");
         }
         return String.join(" ", remarks);
     }

@@ -193,16 +193,12 @@ public record State(
                 .filter(_ -> plan.undoable());
     }
 
-    /** Whether it is a rewind of a part, and has begun to change live data. */
-    boolean hasRewoundAPart() {
+    /** Whether it is a rewind of a part, and began to change live data with no block. */
+    boolean hasRewoundAmongClients() {
         return request.method() == Request.Method.REWIND
                 && frozen != null
-                && !request.scope().whole();
-    }
-
-    /** Whether it began that with no block. */
-    boolean hasRewoundAmongClients() {
-        return hasRewoundAPart() && (!block.asked() || block.isLate());
+                && !request.scope().whole()
+                && (!block.asked() || block.isLate());
     }
 
     boolean isOneTransaction() {

@@ -185,7 +185,11 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     void beginDirtySpan(String operation, Scope scope, ClusterTime now, Supplier<ClusterTime> unchangedAt) {
         DirtySpans spans = new DirtySpans(control);
         // The row comes first: it keeps the logs from offering later times, however long the store takes.
-        spans.begin(operation, now);
+        if (scope.whole()) {
+            spans.begin(operation, now);
+        } else {
+            spans.beginPartial(operation, now);
+        }
         // They went on until the row was there, and whoever wrote it may have been paused.
         ClusterTime after = unchangedAt.get();
 
@@ -212,24 +216,12 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
         ClusterTime cleanAt = Objects.requireNonNull(state.verdict()).cleanAt();
         // Not the block's final time: a successor that has to block after all clears that, with the span begun.
         ClusterTime blockingSince = state.block().since();
-        if (state.hasRewoundAPart()) {
-            // Even if it blocked first, as some clients pass the block.
-            new DirtySpans(control).makeReadable(state.operation(), beforeTheSwitch(state));
-        }
         if (cleanAt != null) {
             new DirtySpans(control).end(cleanAt);
         } else if (blockingSince.isAfter(ClusterTime.MIN) && state.frozen() == null && state.canLeaveMixture()) {
             new DirtySpans(control).abandon(state.operation(), blockingSince);
         }
         mirror(control, state);
-    }
-
-    /** A restore that failed sooner will never switch, and the one that repairs it has a span of its own. */
-    private static ClusterTime beforeTheSwitch(State decided) {
-        Dirty left = decided.dirty();
-        return left == null || left.switchedTo().contains(decided.request().time())
-                ? Objects.requireNonNull(decided.frozen()).at()
-                : ClusterTime.MAX;
     }
 
     /** Tells the store, after {@link #settle}. If that fails, the log's holder does it before it stores anything later. */

@@ -129,7 +129,7 @@ public final class PrimarySnapshot implements StandIn {
 
     private Optional<String> findObstacle() {
         List<DirtySpan> others = job.source().ledger().dirty().stream()
-                .filter(span -> !span.operation().equals(job.operation()))
+                .filter(span -> !span.operation().equals(job.operation()) && !span.isMarkOf(job.operation()))
                 .toList();
         return obstacleInStore(present.view(), job.context().group(), time, others)
                 .or(this::examinePrimary);

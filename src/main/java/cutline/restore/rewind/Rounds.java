@@ -10,7 +10,7 @@ import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.PastTheBlock;
-import cutline.restore.protocol.RewoundTimes;
+import cutline.restore.protocol.PostponedBlock;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.TaskArguments;
 import cutline.restore.protocol.TaskArguments.Order;
@@ -110,7 +110,7 @@ record Rounds(
         }
         if (!block.asked()
                 && isGaining(round)
-                && RewoundTimes.willBeReadable(job.context().control(), job.operation())) {
+                && PostponedBlock.isAllowed(job.context().control())) {
             return RoundState.Writes.BEING_OUTRUN;
         }
         return block.isDue() ? RoundState.Writes.TO_BE_BLOCKED : RoundState.Writes.OPEN;
