@@ -12,7 +12,7 @@ be kept in a collection that was renamed earlier. Only stopping such writes prev
 
 None of these was built. The leader looks in the oplogs for writes to the scope: in the last 10 s once it has prepared, and since the time for
 undoing once it has planned. If it finds one it blocks, and takes that time again. Writes from before the restore began do not count, as
-they are often the damage. A client that begins after the second look is not stopped, but is found afterwards, and the result says so.
+they are often the damage. A client that begins after the second look is not stopped, but is found afterwards, and the result says so. Its writes [stay at their own times](bugs/quiet-switch-loses-writes.md).
 
 The cost falls on a restore whose scope is in use: every write of the cluster fails with error 371 during the switch.
 A large rewind [blocks only its last round](rewind-among-clients.md).

@@ -38,7 +38,7 @@ It wins in one case: a client that updates nearly as fast as the rewind does. Th
 - It goes round again while a round leaves under 80% of the documents before it, twelve times at most. Then it blocks, surveys, rewrites, proves and switches. The proof is the same survey as ever.
 - The block comes before the survey. The other order needed two rewrites under the block, for the writes between the two.
 - A collection that clients made meanwhile is dropped, so the swaps are planned again under the block.
-- The dirty span stays, and gains `readableThrough`: the moment before the switch. The field is only ever added afterwards, so a crash cannot make a mixed time readable. An older agent drops it, and an earlier restore's open span hides it, so [the block is not postponed then](bugs/rewind-takes-back-unreadable-writes.md). After a failure before the switch it has no end.
+- The dirty span stays. It first gained a field, `readableThrough`, for the moment before the switch. An older agent dropped that, and [an earlier restore's span hid it](bugs/rewind-takes-back-unreadable-writes.md). A mark now makes [all times of a partial restore](bugs/quiet-switch-loses-writes.md) readable.
 - A rewind holds expiry and pins ranges, and those settings are in the catalog of those times. `RewindHolds` gives a copy the ones from before the rewind. `export` does not serve those times.
 
 Three things would have kept the block in proportion to the whole rewind, and were removed without being timed by themselves. Each survey carried every key that had been put right. The search for lost writes read

@@ -611,6 +611,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A save raced the end of a shared build](save-races-the-end-of-a-build.md)
 - [Finished members were swapped while a peer still pulled from them](peers-leave-a-member-that-pulls.md)
 - [A rewind took back writes at times that nobody could read](rewind-takes-back-unreadable-writes.md)
+- [A quiet switch lost the writes that came during it](quiet-switch-loses-writes.md)
 - [The simulation excused too much of a partial rewind](simulation-excused-partial-rewinds.md)
 - [One early repeat let a member skip those of every later batch](one-repeat-vouched-for-every-batch.md)
 - [The newest kept backup was never locked](newest-kept-backup-unlocked.md)
