@@ -223,6 +223,11 @@ public final class ClusterAt {
         return ids;
     }
 
+    @Nullable
+    ArchiveView source() {
+        return source;
+    }
+
     public ClusterTime time() {
         return groups.time();
     }

@@ -11,6 +11,7 @@ import cutline.store.FreshView;
 import cutline.store.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,16 @@ public final class Reading {
 
     /** For work whose time was checked at its start. Refusing it now could leave a cluster half restored. */
     public static ArchiveView underWay(Archive archive) {
-        return archive.viewOnDemand().ignoringWithdrawals().amidPartialRestores();
+        return underWay(archive.viewOnDemand());
+    }
+
+    /** The same from the view that {@code checked} was read through, which saves two listings for each group. */
+    public static ArchiveView underWay(ClusterAt checked) {
+        return underWay(Objects.requireNonNull(checked.source()));
+    }
+
+    private static ArchiveView underWay(ArchiveView view) {
+        return view.ignoringWithdrawals().amidPartialRestores();
     }
 
     /** Only for {@link ClusterAt#readAhead}, before a restore's own summary is known. It has the leading group and {@code shard}. */

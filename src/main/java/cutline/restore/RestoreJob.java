@@ -204,7 +204,7 @@ public final class RestoreJob implements Job {
         (request.users() ? Access.ACCOUNTS : Access.RESTORE)
                 .require(hosts.leading().server());
         Archive source = restores.source(request.from());
-        // It reads beside the pin, as it keeps no view. Each route takes its own afterwards.
+        // It reads beside the pin, as each route takes its own view of a pinned store afterwards.
         Future<DesiredState> checking = source.store().ahead(() -> restores.check(unsealed.get(), hosts, dirty));
         Parallel.forEach(Hosts.GROUPS_AT_ONCE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
         if (request.from() == null) {
@@ -279,12 +279,15 @@ public final class RestoreJob implements Job {
     }
 
     private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
-        ArchiveView view = Reading.underWay(restores.source(request.from()));
-        ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), readerOf(view.store()));
         // Only once, as a route is opened again if an object of that earlier view has gone.
-        if (!hasOpenedRoute.getAndSet(true)) {
-            Optional.ofNullable(readEarly.getAndSet(null)).ifPresent(stored::reusingCatalogsOf);
-        }
+        Optional<ClusterAt> early =
+                Optional.ofNullable(hasOpenedRoute.getAndSet(true) ? null : readEarly.getAndSet(null));
+        // Another store is not pinned, so a view of it is none the safer for being taken after the leader's check.
+        ArchiveView view = early.filter(_ -> context.group().leads() && request.from() != null)
+                .map(Reading::underWay)
+                .orElseGet(() -> Reading.underWay(restores.source(request.from())));
+        ClusterAt stored = Reading.at(view, request.time(), outlines().past().orElse(null), readerOf(view.store()));
+        early.ifPresent(stored::reusingCatalogsOf);
         ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded())
                 .withSeries(hosts.hasViewlessSeries())
