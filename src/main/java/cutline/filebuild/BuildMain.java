@@ -38,11 +38,11 @@ public final class BuildMain {
     private BuildMain() {}
 
     public static void main(String[] args) throws IOException {
+        BuildMeter meter = new BuildMeter();
+        Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> end(meter, thrown));
         DocumentValues.guardStandardError();
         prepareLibraries();
         BufferedReader agent = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
-        BuildMeter meter = new BuildMeter();
-        Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> end(Report.of(meter.progress(), thrown)));
         BuildStore stores = new BuildStore();
         Start start = awaitStart(agent, stores);
         Meter.measureProcess(WorkKind.BUILDING, BuildMain::tell);
@@ -123,8 +123,12 @@ public final class BuildMain {
         System.out.println(BuildMessages.toLine(message));
     }
 
-    private static void end(Report report) {
-        tell(report);
-        Runtime.getRuntime().halt(1);
+    /** What a JVM lacks may fail the report too, and its other threads would then keep it alive. */
+    private static void end(BuildMeter meter, Throwable thrown) {
+        try {
+            tell(Report.of(meter.progress(), thrown));
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
     }
 }

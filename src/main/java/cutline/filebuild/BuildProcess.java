@@ -1,11 +1,13 @@
 package cutline.filebuild;
 
+import com.google.common.base.Ascii;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Budget;
 import cutline.base.Exits;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.filebuild.BuildMessages.Answer;
 import cutline.filebuild.BuildMessages.Cards;
 import cutline.filebuild.BuildMessages.End;
@@ -35,6 +37,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +53,10 @@ public final class BuildProcess implements AutoCloseable {
     /** Three of the build's reports have not come by then. */
     private static final Duration SERVING_FOR = Duration.ofMillis(700);
 
+    /** A JVM that is refused a thread or memory can hang before it says anything. It reports within a second or two otherwise. */
+    private static final Duration LONGEST_START = Duration.ofSeconds(30);
+
+    private static final int SHOWN_CHARS = 300;
     private static final int OUT_OF_MEMORY = 3;
     private static final int KILLED = 137;
 
@@ -69,10 +76,16 @@ public final class BuildProcess implements AutoCloseable {
 
     private final PeerDirectory directory;
     private final CountDownLatch ended = new CountDownLatch(1);
+    private final CountDownLatch heard = new CountDownLatch(1);
+    private final long madeAtNanos = System.nanoTime();
     private final Yielding yielding = new Yielding(IdleScheduling.isReversible());
     private volatile boolean hasBeenScheduledIdle;
     private volatile long servesUntilNanos = System.nanoTime();
     private volatile Report latest = new Report(BuildProgress.NONE, null, "");
+    /** The start of all that was not a message, which is where a JVM says why it cannot run. */
+    private volatile String said = "";
+    /** Why the listener gave up on a process that may still be alive. */
+    private volatile @Nullable Throwable unheard;
 
     private BuildProcess(Process process, Path folder, boolean fullPace, KeyServer keyServer, PeerDirectory directory) {
         this.directory = directory;
@@ -115,7 +128,6 @@ public final class BuildProcess implements AutoCloseable {
                     request.fullPace(),
                     keyServer,
                     directory);
-            build.listener.start();
             build.begin(new Start(request, settings, folder.toAbsolutePath().toString()));
             return build;
         } catch (IOException e) {
@@ -141,7 +153,19 @@ public final class BuildProcess implements AutoCloseable {
      * start the build again. A finished build may still read its files for its peers, so {@link #close} it before they are moved.
      */
     public Optional<BuiltFiles> await(Duration patience) {
+        return await(patience, LONGEST_START);
+    }
+
+    Optional<BuiltFiles> await(Duration patience, Duration longestStart) {
         try {
+            long leftToStart = madeAtNanos + longestStart.toNanos() - System.nanoTime();
+            // One that yields to clients may rightly get no processor for that long.
+            if (leftToStart < patience.toNanos()
+                    && !heard.await(leftToStart, TimeUnit.NANOSECONDS)
+                    && !hasBeenScheduledIdle) {
+                throw new IllegalStateException(withItsWords("its process did not start in " + Units.span(longestStart)
+                        + ", as when the machine or container is short of memory or threads"));
+            }
             if (!ended.await(patience.toNanos(), TimeUnit.NANOSECONDS)) {
                 return Optional.empty();
             }
@@ -152,7 +176,9 @@ public final class BuildProcess implements AutoCloseable {
                 case FAILED -> throw new Failure(last.reason());
                 case DUPLICATE -> throw new DuplicateInIndex(last.reason());
                 case INTERRUPTED -> throw new IllegalStateException("it met " + last.reason());
-                case null -> throw new IllegalStateException(causeOfDeath(process.waitFor()));
+                case null ->
+                    throw new IllegalStateException(withItsWords(
+                            unheard == null ? causeOfDeath(process.waitFor()) : "listening to its process met " + unheard));
             };
         } catch (InterruptedException e) {
             throw Parallel.cancelled();
@@ -193,8 +219,18 @@ public final class BuildProcess implements AutoCloseable {
         };
     }
 
+    private String withItsWords(String cause) {
+        return said.isEmpty() ? cause : cause + ", and said:" + said;
+    }
+
     private void begin(Start start) {
-        sender.execute(() -> input.println(BuildMessages.toLine(start)));
+        try {
+            listener.start();
+            sender.execute(() -> input.println(BuildMessages.toLine(start)));
+        } catch (OutOfMemoryError noThread) {
+            process.destroyForcibly();
+            throw noThread;
+        }
         long every = Yielding.DECIDES_EVERY.toMillis();
         Future<?> _ = sender.scheduleWithFixedDelay(this::limit, FIRST_LIMIT_MILLIS, every, TimeUnit.MILLISECONDS);
     }
@@ -248,8 +284,10 @@ public final class BuildProcess implements AutoCloseable {
                     servesUntilNanos = System.nanoTime() + SERVING_FOR.toNanos();
                 } else if (report.isEmpty()) {
                     LOG.warn("the build said: {}", line);
+                    said = Ascii.truncate(said + " " + line, SHOWN_CHARS, "...");
                 } else if (latest.end() == null) {
                     latest = report.get();
+                    heard.countDown();
                     if (latest.end() == End.DONE) {
                         LOG.info("its build has ended: it {}", latest.reason());
                     }
@@ -260,8 +298,11 @@ public final class BuildProcess implements AutoCloseable {
             }
         } catch (IOException e) {
             LOG.debug("the build's output ended", e);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            unheard = e;
         } finally {
             askers.shutdownNow();
+            heard.countDown();
             ended.countDown();
         }
     }

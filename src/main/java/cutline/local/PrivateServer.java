@@ -1,6 +1,7 @@
 package cutline.local;
 
 import com.google.common.base.Ascii;
+import com.google.common.io.MoreFiles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
 import com.mongodb.MongoException;
@@ -44,6 +45,8 @@ public final class PrivateServer {
     private static final String READER = "reader";
     private static final String SET_NAME = "cutline-private";
     private static final Duration POLL = Duration.ofMillis(20);
+    /** A server that is refused its threads may stay alive and answer nobody. */
+    private static final Duration LONGEST_EMPTY_START = Duration.ofMinutes(2);
     /** A server opens every table when it starts, and there may be many thousands. */
     private static final Duration LONGEST_START = Duration.ofMinutes(30);
 
@@ -131,10 +134,11 @@ public final class PrivateServer {
 
     /** Returns once it takes writes. */
     void start() {
+        Duration limit = Io.get(() -> MoreFiles.listFiles(dataFolder())).isEmpty() ? LONGEST_EMPTY_START : LONGEST_START;
         running = folder.start(this::launch, Running::kill);
-        await(this::isListening);
-        await(() -> program.standalone() || initiate());
-        await(() -> Fields.flag(run(Server.command("hello")), "isWritablePrimary", false));
+        await(limit, this::isListening);
+        await(limit, () -> program.standalone() || initiate());
+        await(limit, () -> Fields.flag(run(Server.command("hello")), "isWritablePrimary", false));
     }
 
     /** Its files then hold all that a majority write has confirmed. */
@@ -210,10 +214,10 @@ public final class PrivateServer {
         return hosts().leading().server().run(Server.ADMIN, command);
     }
 
-    private void await(BooleanSupplier condition) {
+    private void await(Duration limit, BooleanSupplier condition) {
         Duration began = clock.uptime();
         String obstacle = "";
-        while (clock.since(began).compareTo(LONGEST_START) < 0) {
+        while (clock.since(began).compareTo(limit) < 0) {
             requireAlive();
             try {
                 if (condition.getAsBoolean()) {
@@ -224,7 +228,8 @@ public final class PrivateServer {
             }
             clock.sleep(POLL);
         }
-        throw new Failure("the private mongod did not start in " + Units.span(LONGEST_START) + obstacle);
+        throw new Failure("the private mongod did not start in " + Units.span(limit)
+                + firstError().map(line -> ": " + line).orElse(obstacle));
     }
 
     /** Its first complaint is the cause, and the later ones follow from that. */

@@ -12,6 +12,7 @@ import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.LocalStore;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
@@ -155,6 +156,29 @@ class BuildProcessIT {
             assertThatThrownBy(() -> build.await(PATIENCE))
                     .isInstanceOf(Failure.class)
                     .hasMessageStartingWith("the backup has no shop.none");
+        }
+    }
+
+    @Test
+    void aJvmThatIsRefusedItsMemorySaysSo() {
+        BuildSettings petabyte = new BuildSettings("snappy", 2, 1L << 50);
+        try (BuildProcess build = BuildProcess.start(
+                request(store.endpoint()), petabyte, LAB.newFolder().resolve("build"))) {
+            assertThatThrownBy(() -> build.await(PATIENCE))
+                    .isNotInstanceOf(Failure.class)
+                    .hasMessageContainingAll("died", "Could not reserve enough space");
+        }
+    }
+
+    @Test
+    void oneThatHangsAsItStartsIsNotAwaited() {
+        try (EarlyJvm early = new EarlyJvm()) {
+            Child.signal(startEarly(early), "STOP");
+            try (BuildProcess build = startWith(early, 1, LAB.newFolder().resolve("build"))) {
+                assertThatThrownBy(() -> build.await(PATIENCE, Duration.ofSeconds(1)))
+                        .isNotInstanceOf(Failure.class)
+                        .hasMessageContaining("did not start in");
+            }
         }
     }
 
