@@ -571,10 +571,18 @@ public final class FilesSimulation {
 
     private void waitForASlowMember() {
         set.mayLeaveSlowMembers = false;
-        FakeMongod slow = set.anyMember();
+        set.members.forEach(member -> member.crashesAtAnArm = 0);
+        String id = restoreBesideAwaited(set.anyMember());
+        await(id, this::isAtRest);
+        for (FakeMongod member : set.members) {
+            Violation.unless(member.crashesAtAnArm == 0, this, "the arm stopped %s, which was at work", member.host);
+            Violation.unless(member.data.liveFrom().equals(id), this, "%s lacks the restored data", member.host);
+        }
+    }
+
+    private String restoreBesideAwaited(FakeMongod slow) {
         slow.buildPace = 0.05;
         slow.takesFromPeers = true;
-        set.members.forEach(member -> member.crashesAtAnArm = 0);
         Consumer<FakeMongod> usual = set.duringASwap;
         List<String> early = new ArrayList<>();
         set.duringASwap = usual.andThen(member -> {
@@ -584,12 +592,8 @@ public final class FilesSimulation {
         });
         String id = restoreInTheCalm();
         set.duringASwap = usual;
-        await(id, this::isAtRest);
         Violation.unless(early.isEmpty(), this, "%s stopped serving a member that was awaited", early);
-        for (FakeMongod member : set.members) {
-            Violation.unless(member.crashesAtAnArm == 0, this, "the arm stopped %s, which was at work", member.host);
-            Violation.unless(member.data.liveFrom().equals(id), this, "%s lacks the restored data", member.host);
-        }
+        return id;
     }
 
     /** Its build goes on for as long as the restore does, and then a second member may be lost. */
@@ -617,9 +621,11 @@ public final class FilesSimulation {
     private void goOnWithoutAMemberThatIsDown() {
         FakeMongod away = set.anyMember();
         keepDown(away);
+        FakeMongod slow = set.members.get((set.members.indexOf(away) + 1) % set.members.size());
         for (int missed = world.random.nextInt(1, 3); missed > 0; missed--) {
-            restoreInTheCalm();
+            restoreBesideAwaited(slow);
         }
+        slow.buildPace = 1;
         away.buildPace = world.random.nextDouble(0.2, 1);
         set.startAfter(away, SECOND);
         if (world.random.nextBoolean()) {

@@ -224,15 +224,19 @@ public final class GroupFileSwap {
                     && group.isTakingOutput();
             List<String> mayStop = held ? List.of() : due;
             boolean leavesSome = !tooSlow.isEmpty() || !members.stream().allMatch(GroupFileSwap::isAwaited);
-            if (!mayStop.equals(restarts.mayStop()) || leavesSome != restarts.leavesSomeBehind()) {
+            boolean awaitsBuild = leavesSome && unfinished.stream().anyMatch(member -> member.is(Stage.BUILDING));
+            RestartPermit wanted = new RestartPermit(mayStop, together, leavesSome, awaitsBuild, restarts.round());
+            if (!mayStop.equals(restarts.mayStop())
+                    || leavesSome != restarts.leavesSomeBehind()
+                    || wanted.favoursServing() != restarts.favoursServing()) {
                 askedAfresh &= leavesSome == restarts.leavesSomeBehind();
-                restarts = rows.permit(last -> new RestartPermit(mayStop, together, leavesSome, last.round()));
+                restarts = rows.permit(last -> wanted.inRound(last.round()));
             }
             if (!unfinished.isEmpty()) {
                 askedAfresh = false;
             } else if (!askedAfresh) {
                 // A member may have been emptied or lost since it was verified.
-                restarts = rows.permit(last -> new RestartPermit(mayStop, together, leavesSome, last.round() + 1));
+                restarts = rows.permit(last -> wanted.inRound(last.round() + 1));
                 askedAfresh = true;
             } else if (haveAnswered(members, restarts.round())) {
                 if (verified(members, restarts.round()) >= membership.majority()) {

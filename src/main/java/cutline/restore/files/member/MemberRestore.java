@@ -309,7 +309,7 @@ final class MemberRestore implements AutoCloseable {
             return;
         }
         // The holder is waiting for that peer, which would otherwise have to build the rest itself.
-        boolean isNeeded = build.isServingPeer() && !permit.leavesSomeBehind();
+        boolean isNeeded = build.isServingPeer() && permit.favoursServing();
         if (!armed && (!hasTurn || isNeeded || server.isTakingOutput())) {
             reporter.waitForHolder();
         } else if (restart.mayStop(operation) && (!armed || checkpoint.isSettled())) {
