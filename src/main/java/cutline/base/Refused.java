@@ -19,6 +19,8 @@ public final class Refused extends Failure {
         LACK_OF_KEY,
         /** A member encrypts its files, which no change of set-up can mend. */
         ENCRYPTED_FILES,
+        /** A member has too little free disk for one route, and another may need less. */
+        LACK_OF_DISK,
         /** A restore could go ahead with {@code --except}. */
         PART_TO_LEAVE_OUT
     }

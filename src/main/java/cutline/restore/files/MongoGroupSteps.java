@@ -7,6 +7,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Parallel;
+import cutline.base.Refused;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.control.Row;
@@ -92,8 +93,7 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         }
         Optional<String> whyLoaded = rows.buildRequest().value().isPresent() ? Optional.empty() : whyLoaded();
         if (whyLoaded.isPresent()) {
-            job.heldLease().post(context.group().name() + " is loading its collections, as " + whyLoaded.get());
-            rows.noteGivenUp(whyLoaded.get());
+            noteLoad(whyLoaded.get());
             requireDisk(List.of(), placement);
             return;
         }
@@ -107,7 +107,29 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
                 collections);
         // Whatever clients write during a restore of everything is discarded, so they are not worth waiting for.
         boolean fullPace = job.request().scope().equals(Scope.EVERYTHING);
-        rows.buildRequest().fix(() -> checked(request.withFullPace(fullPace), placement));
+        try {
+            rows.buildRequest().fix(() -> checked(request.withFullPace(fullPace), placement));
+        } catch (Refused refused) {
+            // No plan may have looked at this shard's disks. Files need more than a load where their records are sorted.
+            if (!refused.isOn(Refused.Ground.LACK_OF_DISK) || job.request().auto() == null || !fitsALoad(placement)) {
+                throw refused;
+            }
+            noteLoad(String.valueOf(refused.getMessage()));
+        }
+    }
+
+    private boolean fitsALoad(FilePlacement placement) {
+        try {
+            requireDisk(List.of(), placement);
+            return true;
+        } catch (Refused _) {
+            return false;
+        }
+    }
+
+    private void noteLoad(String why) {
+        job.heldLease().post(context.group().name() + " is loading its collections, as " + why);
+        rows.noteGivenUp(why);
     }
 
     private Optional<String> whyLoaded() {

@@ -67,7 +67,7 @@ public final class ShardDisk {
                 case REWIND -> "a rewind";
                 case LOAD, DOCUMENTS -> "a load";
             };
-            throw new Refused(route + " is not possible: it needs about " + Units.bytes(needed) + " beside the data of "
+            throw new Refused(Refused.Ground.LACK_OF_DISK, route + " is not possible: it needs about " + Units.bytes(needed) + " beside the data of "
                     + lacking.get().host() + ", which has "
                     + Units.bytes(lacking.get().bytes()) + " free");
         }
