@@ -162,6 +162,18 @@ With a consumer at a builder's pace, the last third's threads waited for 1.0 s o
 A burst of about 4,200 requests after a restore matches `Images.estimateStoredBytes`, which on a store of 68 layers made 4,245 for 60 MB. Each of its 64 samples reads a block of every layer.
 It runs at most once for each hourly layer, and fewer samples would misjudge mixed data, so it stays.
 
+A whole restore was then counted by kind, with `scripts/bench-restore --size 3GB --members 3 --cores 2` and 500 MB a member. The store answered 1,417 requests with 1,537 MB.
+
+| Requests | The three builds | Grows with |
+|---|---|---|
+| The layers' blocks and indexes | 408, 182, 153 | The layers' bytes, over the memory that holds one request of each |
+| The base's runs | 35, 37, 38 | The base's bytes |
+| Manifests | 73 each | The number of layers |
+| Chains, the ledger and catalogs | 12, 12, 13 | Nothing |
+| The holder, the leader and the command, together | 308, most of them for the same manifests | The number of layers |
+
+No kind is waste that a small change removes. A build reads each manifest once, and a base's run in one request. The rows that do not grow with bytes come to about 560 requests, which is an eighth of a group's 4,500 at size.
+
 ## What stands in the way
 
 - **The goal of 170 s was missed,** with [264 s on 48 shards](time-at-size.md#48-shards-after-those-fixes). On two cores members idled for 1 to 4%. The tunnel took 37% of their time, in proportion to the bytes, and the build 52%. Of the build's samples 45% were in snappy and zstd, and 12% in sockets and TLS. The optimising compiler took 13% of its time.
@@ -174,4 +186,12 @@ It runs at most once for each hourly layer, and fewer samples would misjudge mix
 - **The goal of 1.6 GB/s on three members of eight cores was missed by an eighth,** with 1.40.
   Between the medians a member's processor time grows by 5.3 core-s a GB, and the goal needs 5.0 or less. [What is left is spread thin](processor-time.md#where-it-went).
 - **2 GB takes 8.3 s, and the goal is about 6.2.** The build is 3.5 s of that, and 4.8 pass before and after it.
-- Each member still merges every index. With 15 indexes, merging once took 11.4 core-s a GB against 13.6 in the prototype, and sent a fifth more.
+- **Sharing is not always within 5% of building alone.** A trial for want of processors begins only under a yield of 0.62, as a higher threshold [made nearly every member of 48 shards try in vain](#what-pulls-cost-the-processor).
+  Where a builder alone would yield 0.9, a loss of up to 45% therefore goes unseen. That is computed from `LinkTrial`, and is why the known issue stays although the latest runs showed no loss.
+- **Each member still merges every index.** With 15 indexes, merging once took 11.4 core-s a GB against 13.6 in the prototype, and each member received 0.95 GB for each GB against 0.80.
+  So it saves a sixth of the processor time where indexes are many, and adds a fifth to the traffic. On the borrowed machines traffic already takes as much of the processors as the build, so it would gain little there.
+  It also needs a second round of stretches, cut by each index's keys. That round can begin only once every stretch is built, so it would keep a group in step with its slowest member.
+- **A group's restarts under load can take over 15 s.** One member alone took up to 19 s to stop. It writes what clients have dirtied, and [three ways round that lost](stopping-a-busy-member.md). Only blocking writes before the restarts would remove it.
+- **The last member ends at 1.27 times the median, where the goal is 1.15.** Stretches move only within a group, so a group of three slow machines has nobody to help it. A member of another group could build for it, but the slow ones would still have to receive and write all their files.
+- **A lost machine costs more than its share.** With one killed after 80 s, its shard's builds ended about 25 s late, and the command took 221 s against 180 and 201. The two that are left also read all their files back, as neither could be replaced.
+- **Builds begin after 18 s on 48 shards, where the goal is 5.** See [the start of a large restore](start-at-size.md).

@@ -620,3 +620,6 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A test read a staging copy that was changing](judge-read-a-changing-staging-copy.md)
 - [An agent whose password had changed could not say so](failed-login-never-reported.md)
 - [A rebuilt config group called a sharded collection unsharded](config-rebuild-kept-unsplittable.md)
+- [A build that could not start was awaited, or gave no cause](child-that-cannot-start.md)
+- [With one member down, a finished member left its slow peer](peer-left-beside-a-down-member.md)
+- [A restore without a plan was refused although a load would fit](unplanned-restore-never-loaded.md)

@@ -178,7 +178,9 @@ public final class BuildProcess implements AutoCloseable {
                 case INTERRUPTED -> throw new IllegalStateException("it met " + last.reason());
                 case null ->
                     throw new IllegalStateException(withItsWords(
-                            unheard == null ? causeOfDeath(process.waitFor()) : "listening to its process met " + unheard));
+                            unheard == null
+                                    ? causeOfDeath(process.waitFor())
+                                    : "listening to its process met " + unheard));
             };
         } catch (InterruptedException e) {
             throw Parallel.cancelled();

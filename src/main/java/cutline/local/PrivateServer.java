@@ -134,7 +134,8 @@ public final class PrivateServer {
 
     /** Returns once it takes writes. */
     void start() {
-        Duration limit = Io.get(() -> MoreFiles.listFiles(dataFolder())).isEmpty() ? LONGEST_EMPTY_START : LONGEST_START;
+        Duration limit =
+                Io.get(() -> MoreFiles.listFiles(dataFolder())).isEmpty() ? LONGEST_EMPTY_START : LONGEST_START;
         running = folder.start(this::launch, Running::kill);
         await(limit, this::isListening);
         await(limit, () -> program.standalone() || initiate());

@@ -51,8 +51,8 @@ class UnplannedRestoreIT {
         List<String> databases = client.listDatabaseNames().into(new ArrayList<>());
         Part part;
         ClusterTime end;
-        try (ObjectStore store =
-                Stores.open(new StoreAddress(LocalStore.BUCKET, "large", sandbox.store().endpoint()))) {
+        try (ObjectStore store = Stores.open(
+                new StoreAddress(LocalStore.BUCKET, "large", sandbox.store().endpoint()))) {
             GeneratedCluster generated = new GeneratedCluster(store);
             part = saidToBeLarge(generated.writePart(SHAPE, 0));
             end = generated.join(List.of(part));
@@ -60,7 +60,8 @@ class UnplannedRestoreIT {
         Node cramped = sandbox.cluster().shard(0).secondaries().getFirst();
         Child agent = sandbox.agent(cramped);
 
-        try (Cluster connection = Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+        try (Cluster connection =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
             Control control = connection.control();
             Await.until("the shard's agents to report", () -> agentsThatKnowTheirDisk(control) == 2);
             agent.pause();
@@ -94,7 +95,8 @@ class UnplannedRestoreIT {
         return new Part(part.shape(), large, part.layers(), part.expected());
     }
 
-    private static Cli.Result restore(Sandbox sandbox, Control control, ClusterTime time, Node cramped, long freeForALoad) {
+    private static Cli.Result restore(
+            Sandbox sandbox, Control control, ClusterTime time, Node cramped, long freeForALoad) {
         reportDisk(control, cramped, freeForALoad);
         Cli.Running restore = sandbox.cli()
                 .start(

@@ -110,7 +110,8 @@ final class MongoGroupSteps implements GroupSteps, AutoCloseable {
         try {
             rows.buildRequest().fix(() -> checked(request.withFullPace(fullPace), placement));
         } catch (Refused refused) {
-            // No plan may have looked at this shard's disks. Files need more than a load where their records are sorted.
+            // No plan may have looked at this shard's disks. Files need more than a load where their records are
+            // sorted.
             if (!refused.isOn(Refused.Ground.LACK_OF_DISK) || job.request().auto() == null || !fitsALoad(placement)) {
                 throw refused;
             }

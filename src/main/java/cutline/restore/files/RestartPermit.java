@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param awaitsBuild the holder waits for a member that is still building. An earlier release leaves it out
  * @param round rises when the holder wants every adopted member checked afresh; see {@link MemberReport#round}
  */
-public record RestartPermit(List<String> mayStop, boolean together, boolean leavesSomeBehind, @Nullable Boolean awaitsBuild, long round) {
+public record RestartPermit(
+        List<String> mayStop,
+        boolean together,
+        boolean leavesSomeBehind,
+        @Nullable Boolean awaitsBuild,
+        long round) {
     public static final RestartPermit NONE = new RestartPermit(List.of(), false, 0);
 
     RestartPermit(List<String> mayStop, boolean together, long round) {

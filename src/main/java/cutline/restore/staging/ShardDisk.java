@@ -67,9 +67,11 @@ public final class ShardDisk {
                 case REWIND -> "a rewind";
                 case LOAD, DOCUMENTS -> "a load";
             };
-            throw new Refused(Refused.Ground.LACK_OF_DISK, route + " is not possible: it needs about " + Units.bytes(needed) + " beside the data of "
-                    + lacking.get().host() + ", which has "
-                    + Units.bytes(lacking.get().bytes()) + " free");
+            throw new Refused(
+                    Refused.Ground.LACK_OF_DISK,
+                    route + " is not possible: it needs about " + Units.bytes(needed) + " beside the data of "
+                            + lacking.get().host() + ", which has "
+                            + Units.bytes(lacking.get().bytes()) + " free");
         }
         return Math.max(needed, need.storedBytes() / 2);
     }
