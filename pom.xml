@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>cutline</groupId>
   <artifactId>cutline</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <name>Cutline</name>
   <description>Backs up a sharded MongoDB cluster and restores it to any second, with no coordinator.</description>
 

@@ -3,19 +3,17 @@ package cutline.agent;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Group;
-import cutline.archive.Hold;
 import cutline.backup.BackupJob;
 import cutline.backup.BackupRequest;
 import cutline.backup.MongoSource;
 import cutline.base.NewerRelease;
 import cutline.compaction.CompactionJob;
 import cutline.control.AgentInfo;
-import cutline.control.BackupRules;
-import cutline.control.ClusterErasures;
 import cutline.control.ControlSnapshot;
 import cutline.control.KeptLocks;
 import cutline.control.Lease;
 import cutline.control.LiveAgents;
+import cutline.control.OldestRelease;
 import cutline.control.Operation;
 import cutline.control.ProbeRequest;
 import cutline.control.Settings;
@@ -23,27 +21,18 @@ import cutline.explain.HostWork;
 import cutline.job.AgentContext;
 import cutline.job.Job;
 import cutline.log.LogJob;
-import cutline.mongo.SealingKeys;
-import cutline.past.ClusterAt;
 import cutline.rebuild.RebuildJob;
 import cutline.rebuild.RebuildRequest;
 import cutline.rebuild.Rebuilds;
 import cutline.restore.RestoreJob;
 import cutline.restore.files.ShardRoutes;
-import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Request;
-import cutline.restore.protocol.BlockBudget;
 import cutline.restore.protocol.PostponedBlock;
-import cutline.restore.verify.SharedSums;
 import cutline.standby.StandbyJobs;
-import cutline.standby.Standbys;
 import cutline.standby.protocol.StandbyRequest;
-import cutline.store.Scheme;
 import cutline.store.StoreAddress;
-import cutline.undo.PlanShare;
 import cutline.undo.UndoJob;
 import cutline.undo.UndoRequest;
-import cutline.undo.Undos;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -59,28 +48,15 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runn
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Streams.concat(
                     Stream.of(
-                            BackupRules.PROTECTION_FEATURE,
-                            Hold.FEATURE,
                             KeptLocks.FEATURE,
                             HostWork.FEATURE,
-                            AgentInfo.STORE_IDENTITY,
                             AgentInfo.MANY_COLLECTIONS,
                             AgentInfo.STORE_ORDER,
                             ProbeRequest.FEATURE,
-                            SealingKeys.FEATURE,
-                            Standbys.FEATURE,
                             Rebuilds.FEATURE,
-                            Undos.WIDE_FEATURE,
-                            Undos.SEALED_IDS_FEATURE,
-                            PlanShare.KIND.name(),
-                            SharedSums.KIND.name(),
-                            ClusterErasures.FEATURE,
-                            BlockBudget.FEATURE,
                             PostponedBlock.FEATURE,
-                            NameChoice.FEATURE,
-                            ShardRoutes.FEATURE,
-                            ClusterAt.HELD_PARTS_FEATURE),
-                    Arrays.stream(Scheme.values()).map(Scheme::feature),
+                            ShardRoutes.FEATURE),
+                    OldestRelease.FEATURES.stream(),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
             .toList();
 

@@ -2,7 +2,6 @@ package cutline.agent;
 
 import cutline.base.Clock;
 import cutline.control.AgentFault;
-import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.owner.FolderProof;
@@ -111,9 +110,8 @@ final class StoreWitness {
     /** Only this host's way may have come to lead elsewhere. */
     private boolean mayAPeerHaveIt() {
         return LiveAgents.of(control).all().stream()
-                .anyMatch(agent -> !agent.host().equals(host)
-                        && agent.supports(AgentInfo.STORE_IDENTITY)
-                        && agent.abilities().fault() == null);
+                .anyMatch(
+                        agent -> !agent.host().equals(host) && agent.abilities().fault() == null);
     }
 
     private boolean doAllAgentsMissIt() {

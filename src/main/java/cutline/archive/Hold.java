@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param keep for how long after its time it stays, whatever the retention. Zero for no longer than any other
  */
 public record Hold(@Nullable String label, Duration keep) {
-    /** Supported by the agents that record one, and heed it. */
-    public static final String FEATURE = "--label and --keep";
-
     /** An earlier release would strip it from the ledger, and let the backup expire. */
     public static final int LEAST_WRITER = 2;
 }

@@ -1,12 +1,10 @@
 package cutline.cli;
 
-import cutline.archive.Hold;
 import cutline.backup.BackupRequest;
 import cutline.backup.Backups;
 import cutline.cli.input.Converters;
 import cutline.cli.output.Output;
 import cutline.control.Control;
-import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.mongo.Failovers;
@@ -57,9 +55,6 @@ final class BackupCommand implements Callable<Integer> {
         Instant now = Instant.now();
         Operation backup = Backups.operation(Operation.newId(now), User.on(cluster), now, request);
         Failovers.outlast(() -> {
-            if (request.hold() != null) {
-                LiveAgents.of(control).requireSupport(Hold.FEATURE);
-            }
             Backups.prepare(control);
             return backup;
         });

@@ -20,7 +20,6 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.compaction.ErasureDeadline;
-import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.EarlierStores;
 import cutline.control.KeptLocks;
@@ -129,7 +128,7 @@ final class ForgetCommand implements Runnable {
         }
         try (Cluster cluster = store.cluster().connect();
                 ObjectStore opened = store.openToChange()) {
-            LiveAgents.of(cluster.control()).requireSupport(ClusterErasures.FEATURE);
+            LiveAgents.of(cluster.control()).requireUpgraded();
             forget(cluster, new Archive(opened), documents);
         }
     }

@@ -177,7 +177,9 @@ final class InitCommand implements Runnable {
 
     private Saved save(Cluster connected) {
         Control control = connected.control();
-        requireKeyIfAgentsHaveOne(control);
+        LiveAgents agents = LiveAgents.of(control);
+        agents.requireUpgraded();
+        requireKeyIfAgentsHaveOne(agents);
         try (MoveLock lock = new MoveLock(control)) {
             StoreMove.Tables tables =
                     new StoreMove.Tables(control, connected.erasures(), connected.storeApproval(), lock);
@@ -206,7 +208,6 @@ final class InitCommand implements Runnable {
             requireRightToChooseStore(connected);
             old.ifPresent(saved -> Nesting.requireNoClash(store, saved));
             Stores.requireUnredirected(store);
-            LiveAgents.of(connected.control()).requireSupport(store);
         }
         // A folder that has been copied to, and is empty now, is not mounted.
         if (isNew ? connected.control().copies().get(store.describe()).isEmpty() : takeOver) {
@@ -281,9 +282,6 @@ final class InitCommand implements Runnable {
     }
 
     private BackupRules changed(Cluster connected, BackupRules latest, Instant now) {
-        if (protect != null) {
-            LiveAgents.of(connected.control()).requireSupport(BackupRules.PROTECTION_FEATURE);
-        }
         return protection
                 .applyTo(copies.applyTo(latest, now), protect)
                 .storing(keep.applyTo(latest.keep()), excluded(connected, latest.excluded()));
@@ -323,8 +321,8 @@ final class InitCommand implements Runnable {
     }
 
     /** The first write decides for good whether a store is encrypted, so this comes before it. */
-    private static void requireKeyIfAgentsHaveOne(Control control) {
-        Optional<AgentInfo> withKey = LiveAgents.of(control).all().stream()
+    private static void requireKeyIfAgentsHaveOne(LiveAgents agents) {
+        Optional<AgentInfo> withKey = agents.all().stream()
                 .filter(agent -> agent.supports(AgentInfo.ENCRYPTION))
                 .findFirst();
         if (withKey.isPresent() && KeyFile.fromEnvironment().isEmpty()) {

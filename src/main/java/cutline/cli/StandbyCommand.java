@@ -99,7 +99,7 @@ final class StandbyCommand implements Runnable {
         try (OpenStores stores = new OpenStores()) {
             new Restores(connected, stores, clock).requireAgents();
             from = stores.pin(typed);
-            PromotionPlan plan = Failovers.outlast(() -> new Standbys(connected).checkStart(from, stores.apply(from)));
+            PromotionPlan plan = Failovers.outlast(() -> new Standbys(connected).checkStart(stores.apply(from)));
             List<String> pairs =
                     Lists.transform(plan.pairs(), pair -> pair.source().shard() + " on " + pair.target());
             confirm("This cluster will follow " + from.describe() + ", with " + Units.some(pairs)

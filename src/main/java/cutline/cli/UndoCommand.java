@@ -270,10 +270,9 @@ final class UndoCommand implements Callable<Integer> {
         Cluster cluster = restores.cluster();
         UndoRequest sealed = Failovers.outlast(() -> {
             restores.requireAgents();
-            return Undos.sealed(cluster, request);
+            return request.withEachFilter(cluster.sealing()::seal);
         });
-        Operation asked = Undos.operation(sealed, User.on(cluster), Instant.now());
-        Operation undo = Failovers.outlast(() -> Undos.sealingIds(cluster.control(), asked));
+        Operation undo = Undos.operation(sealed, User.on(cluster), Instant.now());
         Orders.place(cluster.control(), undo, UndoPlanScreen.describe(request));
         if (noWait) {
             return Outcomes.running(output, undo.id(), null);

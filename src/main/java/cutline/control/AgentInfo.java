@@ -40,9 +40,6 @@ public record AgentInfo(
     /** Supported by an agent that was given a key file. */
     public static final String ENCRYPTION = "encryption";
 
-    /** Supported by an agent that votes on a folder, and that looks for an address's landmarks. */
-    public static final String STORE_IDENTITY = "store identity";
-
     /** Supported by an agent that can take over tiny collections and ranges that are written beside a build, and renames that go together. */
     public static final String MANY_COLLECTIONS = "many collections";
 

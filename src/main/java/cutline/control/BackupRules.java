@@ -28,9 +28,6 @@ public record BackupRules(
         @Nullable String protectedAs,
         @Nullable Integer leastWriter) {
 
-    /** Supported by the agents that keep {@link #protectedAs} when they rewrite the row. */
-    public static final String PROTECTION_FEATURE = "--protect";
-
     private static final int KNOWS_PROTECTION = 2;
 
     public static final BackupRules NONE = new BackupRules(null, 0, Map.of(), KeepPolicy.NONE, List.of());

@@ -30,9 +30,6 @@ import org.slf4j.LoggerFactory;
  * table that the operator's role cannot read. That role may run {@code forget}, which therefore asks the agents to fill it.
  */
 public final class ClusterErasures {
-    /** Release 0.2.1 asks for another, and so refuses: its {@code forget} cannot clear a newer undo's conflicts. */
-    public static final String FEATURE = "this release's forget";
-
     private static final Logger LOG = LoggerFactory.getLogger(ClusterErasures.class);
     private static final Duration REQUESTS_KEPT = Duration.ofHours(1);
 

@@ -7,7 +7,6 @@ import cutline.archive.Group;
 import cutline.base.OldWording;
 import cutline.base.Refused;
 import cutline.base.Units;
-import cutline.store.Scheme;
 import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.Optional;
@@ -45,22 +44,29 @@ public record LiveAgents(List<AgentInfo> all) {
 
     /** Any of them may come to hold a part of an operation, so every one must be able to do it. */
     public void requireSupport(String feature) {
+        require(feature, "are too old for " + feature + "; upgrade them");
+    }
+
+    /** Whether none is older than the {@link OldestRelease}. */
+    public boolean areUpgraded() {
+        return allSupport(OldestRelease.NEWEST_FEATURE);
+    }
+
+    /** Call it before ordering anything but a backup: an agent that is older than the {@link OldestRelease} could misread it. */
+    public void requireUpgraded() {
+        require(
+                OldestRelease.NEWEST_FEATURE,
+                "are older than release " + OldestRelease.NAME + "; upgrade them to that");
+    }
+
+    private void require(String feature, String otherwise) {
         List<String> lacking = all.stream()
                 .filter(agent -> !agent.supports(feature))
                 .map(agent -> agent.host() + " (" + agent.version() + ")")
                 .toList();
         if (!lacking.isEmpty()) {
-            throw new Refused("the agents beside " + some(lacking) + " are too old for " + feature
-                    + "; upgrade them, or stop them and wait " + Units.span(AgentInfo.MISSING_AFTER));
-        }
-    }
-
-    public void requireSupport(StoreAddress store) {
-        if (store.scheme() != Scheme.S3) {
-            requireSupport(store.scheme().feature());
-        }
-        if (store.landmarks() != null && store.scheme().dependsOnHost()) {
-            requireSupport(AgentInfo.STORE_IDENTITY);
+            throw new Refused("the agents beside " + some(lacking) + " " + otherwise + ", or stop them and wait "
+                    + Units.span(AgentInfo.MISSING_AFTER));
         }
     }
 

@@ -76,12 +76,13 @@ public final class Errands<Q extends Record, A extends Record> {
         return new Answers<>(List.copyOf(answers.values()), byAgents);
     }
 
-    /** None for a login that could not post a question or open an answer. */
+    /** None beside an agent that is too old, or for a login that could not post a question or open an answer. */
     private List<Group> findGroups() {
         try {
-            List<Group> able = LiveAgents.of(control).all().stream()
-                    .filter(agent ->
-                            agent.supports(kind.name()) && agent.whyIdle().isEmpty())
+            LiveAgents agents = LiveAgents.of(control);
+            agents.requireUpgraded();
+            List<Group> able = agents.all().stream()
+                    .filter(agent -> agent.whyIdle().isEmpty())
                     .map(AgentInfo::group)
                     .filter(group -> group.role() != Group.Role.CONFIG)
                     .distinct()

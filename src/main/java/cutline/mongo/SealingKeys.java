@@ -9,7 +9,6 @@ import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.chain.StoredForm;
 import cutline.control.Control;
-import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Sealing;
@@ -29,8 +28,6 @@ import java.util.function.Supplier;
  * A command with that role asks the agents for a copy in the store, whose credentials show every document anyway.
  */
 public final class SealingKeys {
-    public static final String FEATURE = "a protected sealing key";
-
     private static final String FOLDER = "sealing/";
     private static final StoredForm<Keyset> STORED = StoredForm.of(Keyset.class);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -39,9 +36,6 @@ public final class SealingKeys {
     private final Control control;
     private final Rows<Keyset> privateRow;
     private final Rows<Keyset> publicRow;
-    /** Where earlier releases keep it, and where an operator could replace it. */
-    private final Rows<Keyset> olderPublicRow;
-
     private final Rows<Wanted> wanted;
 
     public record Wanted(boolean inStore) {}
@@ -50,7 +44,6 @@ public final class SealingKeys {
         this.control = control;
         this.privateRow = new Rows<>(hidden, "sealing/private", Keyset.class);
         this.publicRow = new Rows<>(approvals, "sealing/public", Keyset.class);
-        this.olderPublicRow = new Rows<>(control.table(), "sealing/public", Keyset.class);
         this.wanted = new Rows<>(control.table(), "sealing/wanted/", Wanted.class);
     }
 
@@ -65,7 +58,6 @@ public final class SealingKeys {
         for (Row<Wanted> request : wanted.list()) {
             Keyset key = own();
             publicRow.put(Rows.ONLY, key.publicPart());
-            olderPublicRow.put(Rows.ONLY, key.publicPart());
             if (request.value().inStore() && request.age().compareTo(PATIENCE) < 0) {
                 withOwnStore.accept(archive -> {
                     archive.store().putIfAbsent(objectOf(key.publicPart()), STORED.encode(key));
@@ -99,10 +91,7 @@ public final class SealingKeys {
     }
 
     private Keyset published() {
-        return publicRow.value(Rows.ONLY).orElseGet(() -> {
-            LiveAgents.of(control).requireSupport(FEATURE);
-            return askUnlessThere(new Wanted(false), () -> publicRow.value(Rows.ONLY));
-        });
+        return askUnlessThere(new Wanted(false), () -> publicRow.value(Rows.ONLY));
     }
 
     private Keyset fromStore() {

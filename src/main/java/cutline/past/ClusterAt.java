@@ -49,9 +49,6 @@ public final class ClusterAt {
     /** One of the answers of {@link #ddlInFlight}. */
     public static final String DROP_DATABASE = "dropDatabase";
 
-    /** What an agent advertises if it reads a {@link Part} that is held. */
-    public static final String HELD_PARTS_FEATURE = "times-inside-ddl";
-
     private static final int IDS_IN_A_LOOKUP = 256;
 
     private final GroupsAt groups;

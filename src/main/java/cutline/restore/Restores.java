@@ -16,6 +16,7 @@ import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
+import cutline.control.OldestRelease;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;
@@ -31,7 +32,6 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
-import cutline.restore.plan.NameChoice;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -187,22 +187,13 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     /** The part of {@link #check} that depends on the method. */
     public void checkMethod(Request request, DesiredState desired, Hosts hosts) {
         requireSupport(request);
-        if (desired.collections().stream().anyMatch(each -> each.source().heldSince() != null)) {
-            LiveAgents.of(control()).requireSupport(ClusterAt.HELD_PARTS_FEATURE);
-        }
-
         RestoreMethod.of(request.method()).check(request, desired, hosts, this);
     }
 
     void requireSupport(Request request) {
         LiveAgents agents = LiveAgents.of(control());
+        agents.requireUpgraded();
         agents.requireSupport(LiveAgents.restoreBy(request.method().name()));
-        if (request.scope().choice() != null) {
-            agents.requireSupport(NameChoice.FEATURE);
-        }
-        if (request.from() != null) {
-            agents.requireSupport(request.from());
-        }
     }
 
     /** {@code desired} is what {@link #check} gave for {@code request}. */
@@ -261,7 +252,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     public static Operation operation(Request request, String startedBy, Instant now) {
         return new Operation(
                         Operation.newId(now), Operation.Kind.RESTORE, startedBy, now, Records.toDocument(request), null)
-                .needingWriter(Request.LEAST_WRITER);
+                .needingWriter(OldestRelease.WRITER_VERSION);
     }
 
     /** A conflict is the first thing to tell the operator, and the quickest to find. Only taking the lock decides it. */

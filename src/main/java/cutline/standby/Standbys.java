@@ -25,9 +25,6 @@ import java.util.List;
 
 /** What commands and agents do about a standby without holding a lease. */
 public record Standbys(Cluster cluster) {
-    /** What an agent advertises if it can take part. */
-    public static final String FEATURE = "standby";
-
     /** Once this holds the lock, the agents do the rest. */
     public static Operation operation(StandbyRequest request, String startedBy, Instant now) {
         return new Operation(
@@ -44,10 +41,9 @@ public record Standbys(Cluster cluster) {
     }
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what a promotion would give now. */
-    public PromotionPlan checkStart(StoreAddress address, Archive source) {
+    public PromotionPlan checkStart(Archive source) {
         cluster.control().operations().requireIdle();
-        LiveAgents.of(cluster.control()).requireSupport(FEATURE);
-        LiveAgents.of(cluster.control()).requireSupport(address);
+        LiveAgents.of(cluster.control()).requireUpgraded();
         MongoStandbySite.requireUnused(hosts());
         return checkPromotion(source, Reading.newest(source.view()), List.of());
     }
@@ -79,7 +75,7 @@ public record Standbys(Cluster cluster) {
 
     /** Refuses a store that does not go on from the one that {@code standby} has followed. */
     public void checkMove(StandbyStatus standby, StoreAddress address, Archive next) {
-        LiveAgents.of(cluster.control()).requireSupport(address);
+        LiveAgents.of(cluster.control()).requireUpgraded();
         ArchiveView view = next.view();
         if (!view.ledger().groups().containsAll(Lists.transform(standby.state().counted(), Pairing::source))) {
             throw new Refused(address.describe() + " does not hold the cluster that this standby follows");

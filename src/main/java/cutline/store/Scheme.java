@@ -24,11 +24,6 @@ public enum Scheme {
                 .findAny();
     }
 
-    /** What an agent that can open this kind says that it supports. */
-    public String feature() {
-        return start + " stores";
-    }
-
     /** Whether an address leaves out something that each host has for itself: the Azure account, or what is mounted. */
     public boolean dependsOnHost() {
         return this == AZURE || this == FILE;

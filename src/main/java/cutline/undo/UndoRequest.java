@@ -2,7 +2,6 @@ package cutline.undo;
 
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
-import cutline.control.Sealing;
 import cutline.diff.Write;
 import cutline.past.Name;
 import cutline.undo.merge.FieldSelection;
@@ -106,7 +105,7 @@ public record UndoRequest(
     }
 
     /** A filter can name a person, so in the control rows they are sealed. */
-    UndoRequest withEachFilter(UnaryOperator<BsonDocument> change) {
+    public UndoRequest withEachFilter(UnaryOperator<BsonDocument> change) {
         return new UndoRequest(
                 namespace,
                 since,
@@ -125,13 +124,6 @@ public record UndoRequest(
 
     public boolean onlyDeletes() {
         return Boolean.TRUE.equals(deletes);
-    }
-
-    /** Whether an agent that knows undos of one collection, no {@code --deletes} and no sealed filter would misread it. */
-    boolean isWide() {
-        return onlyDeletes()
-                || further != null
-                || Stream.of(where, bad).filter(Objects::nonNull).anyMatch(Sealing::isSealed);
     }
 
     /** Whether it needs more than whole buckets of a time series. */

@@ -9,6 +9,7 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
+import cutline.control.OldestRelease;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Row;
@@ -27,18 +28,6 @@ import java.util.function.UnaryOperator;
 
 /** What commands and agents do about undos without holding a lease. */
 public final class Undos {
-    /** What agents advertise if they can undo several collections, and {@code --deletes}. */
-    public static final String WIDE_FEATURE = "undo of patterns and deletes";
-
-    /** An earlier agent that starts meanwhile would take back the inserts too, so it must stand back. */
-    private static final int LEAST_WIDE_WRITER = 2;
-
-    /** What agents advertise if they can read sealed bounds and positions. */
-    public static final String SEALED_IDS_FEATURE = "undo with sealed ids";
-
-    /** An earlier agent would take a sealed part for the whole collection. */
-    private static final int LEAST_SEALING_WRITER = 3;
-
     private static final Duration AGENT_PATIENCE = Duration.ofSeconds(60);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration KEPT_BEYOND_RETENTION = Duration.ofDays(14);
@@ -49,9 +38,7 @@ public final class Undos {
     public static Surveys check(Cluster cluster, Archive archive, UndoRequest request) {
         Control control = cluster.control();
         new StoreOwnership(cluster, control.requireSettings().store(), archive).require();
-        if (request.isWide()) {
-            LiveAgents.of(control).requireSupport(WIDE_FEATURE);
-        }
+        LiveAgents.of(control).requireUpgraded();
         ExcludedNames excluded = archive.exclusions().read();
         for (String name : request.namespaces()) {
             if (!Name.parse(name).ordinary()) {
@@ -114,29 +101,16 @@ public final class Undos {
                 .toList();
     }
 
-    /** As it goes into the control rows. Amid an upgrade its filters stay in the clear, as any agent may have to read them. */
-    public static UndoRequest sealed(Cluster cluster, UndoRequest request) {
-        return allSupport(cluster.control(), WIDE_FEATURE) ? request.withEachFilter(cluster.sealing()::seal) : request;
-    }
-
     /** Once this holds the lock, the agents do the rest. */
     public static Operation operation(UndoRequest request, String startedBy, Instant now) {
-        Operation undo = new Operation(
-                Operation.newId(now), Operation.Kind.UNDO, startedBy, now, Records.toDocument(request), null);
-        return request.isWide() ? undo.needingWriter(LEAST_WIDE_WRITER) : undo;
+        return new Operation(
+                        Operation.newId(now), Operation.Kind.UNDO, startedBy, now, Records.toDocument(request), null)
+                .needingWriter(OldestRelease.WRITER_VERSION);
     }
 
-    /** Has the agents seal the ids that they note as they go, unless an earlier release is among them. */
-    public static Operation sealingIds(Control control, Operation undo) {
-        return allSupport(control, SEALED_IDS_FEATURE) ? undo.needingWriter(LEAST_SEALING_WRITER) : undo;
-    }
-
+    /** A command of 0.3.0 lets its own agents take part, which would take a sealed part for the whole collection. */
     static boolean sealsIds(Operation undo) {
-        return undo.leastWriter() >= LEAST_SEALING_WRITER;
-    }
-
-    private static boolean allSupport(Control control, String feature) {
-        return LiveAgents.of(control).all().stream().allMatch(agent -> agent.supports(feature));
+        return undo.leastWriter() >= OldestRelease.WRITER_VERSION;
     }
 
     /** What has been undone stays so. Only the agents can close the fence, so once it may be writing this waits for them. */

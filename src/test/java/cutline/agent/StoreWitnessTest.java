@@ -92,8 +92,7 @@ class StoreWitnessTest {
     }
 
     private void peerReports(String fault) {
-        AgentInfo.Abilities abilities =
-                new AgentInfo.Abilities(List.of(AgentInfo.STORE_IDENTITY), fault, null, null, List.of(), 0, null, null);
+        AgentInfo.Abilities abilities = new AgentInfo.Abilities(List.of(), fault, null, null, List.of(), 0, null, null);
         control.agents().put("peer", new AgentInfo("peer", ModelGroup.PLAIN, "PRIMARY", Duration.ZERO, "1", abilities));
     }
 

@@ -11,6 +11,7 @@ import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
+import cutline.control.OldestRelease;
 import cutline.control.Sealing;
 import cutline.control.Silence;
 import java.time.Duration;
@@ -66,6 +67,15 @@ final class ErrandsTest {
     }
 
     @Test
+    void theCommandDoesEveryShareBesideAnAgentThatIsTooOld() {
+        Stream.of("a", "b", "c").forEach(name -> agent(name, ErrandsTest::twice));
+        Group group = new Group("a", "a", "a", Group.Role.SHARD);
+        control.agents().put("old", new AgentInfo("old", group, "SECONDARY", Duration.ZERO, "0.1.0", null));
+
+        assertThat(new Errands<>(control, sealing, clock, DOUBLING).shares(100)).isOne();
+    }
+
+    @Test
     void anAgentStopsOnceItsCommandHasGone() throws InterruptedException {
         CountDownLatch begun = new CountDownLatch(3);
         CountDownLatch stopped = new CountDownLatch(3);
@@ -104,7 +114,7 @@ final class ErrandsTest {
     private ErrandRunner agent(String name, BiFunction<Count, LongConsumer, Count> work) {
         Group group = new Group(name, name, name, Group.Role.SHARD);
         AgentInfo.Abilities abilities =
-                new AgentInfo.Abilities(List.of(DOUBLING.name()), null, null, null, List.of(), 0, null, null);
+                new AgentInfo.Abilities(OldestRelease.FEATURES, null, null, null, List.of(), 0, null, null);
         control.agents().put(name, new AgentInfo(name, group, "PRIMARY", Duration.ZERO, "1", abilities));
         return new ErrandRunner(control, group, name, () -> sealing, Map.ofEntries(DOUBLING.doneBy(work)));
     }

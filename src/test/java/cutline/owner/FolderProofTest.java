@@ -184,8 +184,7 @@ class FolderProofTest {
     }
 
     private FolderProof start(String host, ObjectStore folder) {
-        AgentInfo.Abilities abilities =
-                new AgentInfo.Abilities(List.of(AgentInfo.STORE_IDENTITY), null, null, null, List.of(), 0, null, null);
+        AgentInfo.Abilities abilities = new AgentInfo.Abilities(List.of(), null, null, null, List.of(), 0, null, null);
         control.agents().put(host, new AgentInfo(host, ModelGroup.PLAIN, "SECONDARY", Duration.ZERO, "1", abilities));
         FolderProof agent = on(folder);
         agents.put(host, agent);

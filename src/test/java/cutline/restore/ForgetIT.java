@@ -83,7 +83,7 @@ class ForgetIT {
         old.getDocument("value").remove("abilities");
         rows.insertOne(old);
         try {
-            assertThat(forget(CUSTOMERS, "--id", "7", "--yes").err()).contains("too old for this release's forget");
+            assertThat(forget(CUSTOMERS, "--id", "7", "--yes").err()).contains("older than release 0.3.1");
         } finally {
             rows.deleteOne(Filters.eq("agent/old"));
         }

@@ -11,7 +11,6 @@ import cutline.mongo.Endpoint;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
-import cutline.restore.plan.Request;
 import cutline.restore.protocol.Phase;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
@@ -194,18 +193,6 @@ public final class FilesRoute extends StagingRoute {
                 .orElseThrow(() -> new Fenced("the restore has ended", 0));
     }
 
-    /** An older leader would know nothing of the groups' states, and could load into a collection that has taken files. */
-    private void requireOlderAgentsBarred() {
-        if (job.context()
-                .control()
-                .operations()
-                .running()
-                .filter(restore -> restore.leastWriter() < Request.LEAST_WRITER)
-                .isPresent()) {
-            throw FilesTasks.ofOlderRelease();
-        }
-    }
-
     private Staging staging() {
         return new Staging(job, FilesTasks.FILL, job.desired().collections());
     }
@@ -217,7 +204,6 @@ public final class FilesRoute extends StagingRoute {
     private final class OnServers implements FilesTasks.Means {
         @Override
         public void settleTerms() {
-            requireOlderAgentsBarred();
             new MetadataRestorer(job).createDatabases(); // That settles where unsharded collections go.
             FilesRows.terms(job.context().control(), job.operation()).fix(() -> FilesTerms.choose(job));
             moved.noteHomes();

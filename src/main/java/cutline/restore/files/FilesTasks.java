@@ -137,7 +137,7 @@ public final class FilesTasks {
         return ready;
     }
 
-    static Failure ofOlderRelease() {
+    private static Failure ofOlderRelease() {
         return new Failure(
                 "an older release of Cutline began this restore by files; finish the upgrade, and restore again");
     }

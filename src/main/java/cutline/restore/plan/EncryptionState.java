@@ -16,7 +16,7 @@ public final class EncryptionState {
     private EncryptionState() {}
 
     /**
-     * A scope spares them by itself. This lists those that exist, for the plan, the result and agents of release 0.3.0.
+     * A scope spares them by itself. This lists those that exist, for the plan and the result.
      *
      * @param present the names in the backup and on the target. It is not asked if the scope leaves nothing out
      */

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param only none means everything
  */
 public record NameChoice(NamePatterns only, NamePatterns except) {
-    /** What an agent advertises if it matches a choice against the names that clients make while a restore runs. */
-    public static final String FEATURE = "restore/patterns";
-
     /**
      * The scope among {@code present}, which has the databases and collections of the backup and of the target. It is
      * always a partial one, so that what is left out keeps its clients. It also covers any match that they create later.

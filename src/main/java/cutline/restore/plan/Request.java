@@ -47,9 +47,6 @@ public record Request(
         MAJORITY
     }
 
-    /** See {@link cutline.control.Operation#leastWriter}. It keeps out an older agent that starts during the restore. */
-    public static final int LEAST_WRITER = 2;
-
     public enum Method {
         LOAD,
         REWIND,

@@ -22,9 +22,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * leading group applies this, as the leader may be the one that is stuck.
  */
 public record BlockBudget(Target target, TargetArchive history) {
-    /** A leader without it would plan a rewind from the survey that was ordered under the earlier block. */
-    public static final String FEATURE = "restore/block-budget";
-
     static final Duration FIRST = Duration.ofSeconds(15);
 
     private static final Duration LIFTED_WITHIN = Duration.ofSeconds(10);
@@ -99,9 +96,10 @@ public record BlockBudget(Target target, TargetArchive history) {
         return throttled.get();
     }
 
+    /** A command of 0.3.0 lets its own agents lead, which would plan a rewind from the survey of the earlier block. */
     private boolean canGoBack(State state) {
         return state.request().method() != Request.Method.REWIND
-                || LiveAgents.of(history.control()).all().stream().allMatch(agent -> agent.supports(FEATURE));
+                || LiveAgents.of(history.control()).areUpgraded();
     }
 
     /** What clients wrote after the dirty span had begun could not be restored, so the block can go only with the restore. */

@@ -5,8 +5,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import cutline.base.SystemClock;
-import cutline.control.AgentInfo;
-import cutline.control.LiveAgents;
 import cutline.inspect.DocumentSums;
 import cutline.inspect.IdRange;
 import cutline.job.ErrandKind;
@@ -16,7 +14,6 @@ import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Request;
-import cutline.store.StoreAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +23,6 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Sums up large collections on both sides, with each shard's agents reading a share of the ids. */
 public record SharedSums(Hosts hosts, ClusterAt past, Map<Name, CollectionAt> stored) {
@@ -53,7 +49,7 @@ public record SharedSums(Hosts hosts, ClusterAt past, Map<Name, CollectionAt> st
         Errands<Question, Answer> errands = new Errands<>(hosts.control(), hosts.sealing(), new SystemClock(), KIND);
         long total = names.stream().mapToLong(this::bytes).sum();
         int shares = errands.shares(total / LEAST_SHARE_BYTES);
-        List<Question> questions = divide(names, shares > 1 && mayAgentsMistake(request.from()) ? 1 : shares).stream()
+        List<Question> questions = divide(names, shares).stream()
                 .map(share -> new Question(request, share))
                 .toList();
         Errands.Answers<Answer> answers = errands.run(questions, done -> progress.accept(done, total), this::answer);
@@ -63,13 +59,6 @@ public record SharedSums(Hosts hosts, ClusterAt past, Map<Name, CollectionAt> st
                 answers.all().stream().flatMap(answer -> answer.sums().stream()),
                 (ranges, sum) -> sums.merge(ranges.name(), sum, DocumentSums::plus));
         return new Sums(sums, answers.byAgents());
-    }
-
-    private boolean mayAgentsMistake(@Nullable StoreAddress from) {
-        return from != null
-                && from.scheme().dependsOnHost()
-                && !LiveAgents.of(hosts.control()).all().stream()
-                        .allMatch(agent -> agent.supports(AgentInfo.STORE_IDENTITY));
     }
 
     public Answer answer(Question question, LongConsumer advanced) {
