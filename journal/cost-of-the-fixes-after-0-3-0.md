@@ -75,3 +75,17 @@ These are the seconds of `scripts/bench-restore --size 12GB --members 3 --cores 
 | 58da9248 | 24.2, 22.9, 25.0, 23.6, 23.1, 22.4 | 23.3 | 2.6 | 135 |
 
 In the first run the machine waited 708 s for its host's processors, and in no other for a second. What is left is a quarter of a second before the build, much as at 200 MB.
+
+## Costs that were not timed
+
+These are of 0.3.1. Others are given [with their fix](fixes-by-release.md#031).
+
+- The log looks up the document of each update that adds a field, and the leader of a backup reads every group's catalog.
+- `forget` reads all string ids of a collated collection. An undo compares shard keys, and its plan looks up the ids to reinsert. `diff` reads an id from the start of the window if an undo gave its shard key back.
+- A rewind compares the shard key of each document that it replaces. While a backup waits to be kept, each round of retention reads every shard's catalog. The floor waits while the control tables cannot be read.
+- With a folder store, each agent reads the control tables and lists the folder twice a second, and a command that changes it first waits for their vote. After a store has been emptied, the agents need up to a minute to agree on that.
+- A partial restore that begins within 10 s of a write to its collections waits out those seconds. Each keeps one small control row. With `--from` and `--except`, it may search the target's oplogs once.
+- A store that is lost during a rewind's rewrite holds the next restore up for 30 minutes. Under a lagging majority, a commit can take 40 s longer than the lag.
+- A restore makes one more write and a few more reads while writes are blocked. The control tables can now grow to 20,000 renames, creations and drops for each group.
+- The store gains a scope in the ledger's dirty spans, a further id at each take-over, and a mark on a collection that a kept backup has lost. Release 0.3.0 still reads it, but its agents leave an undo alone that began once all were upgraded.
+- S3's errors keep their status and code, and may lose the server's sentence.
