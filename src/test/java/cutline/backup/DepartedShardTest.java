@@ -170,6 +170,18 @@ class DepartedShardTest {
         assertThat(archive.view().window().contains(stay.during())).isTrue();
     }
 
+    @Test
+    @ExpectedFailure(
+            "a new shard that leaves during a backup loses its seconds if another replica set has had its name")
+    void soDoesOneThatWasCopiedAndHasANamesake() {
+        Stay stay = stayDuringABackup(shard -> {
+            endPart(OLD, shard.copy(ID, 1));
+            archive.ledger().register(NAMESAKE);
+        });
+
+        assertThat(archive.view().window().contains(stay.during())).isTrue();
+    }
+
     private record Stay(ClusterTime during, ClusterTime cut) {}
 
     /** The shard joins, does {@code first}, takes writes and leaves, all before the backup's cut. */

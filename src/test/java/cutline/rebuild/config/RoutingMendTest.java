@@ -1,11 +1,13 @@
 package cutline.rebuild.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.kit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -96,6 +98,15 @@ class RoutingMendTest {
         b.released.clear();
         b.halfCached.add(OLD);
         assertRefused("moved to b");
+    }
+
+    @Test
+    @ExpectedFailure("A config group that is lost before either shard has read a migration's routing is not rebuilt")
+    void aMigrationThatOnlyTheConfigGroupSawCommitIsMended() {
+        a.gaveFirstRange("b", 101, false);
+        b.released.add(MOVE);
+
+        assertThatCode(this::mend).doesNotThrowAnyException();
     }
 
     @Test
