@@ -224,4 +224,5 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Figures of earlier releases](earlier-figures.md) | What was measured before, and has not been since? |
 | [Holding the manual to the code](promises-and-exceptions.md) | Which promises, exceptions and tests of 0.3.0 stand? |
 | [What the fixes after 0.3.0 cost](cost-of-the-fixes-after-0-3-0.md) | Has any step become slower? |
+| [One check for agents that are too old](oldest-release.md) | What replaced a gate for each feature? |
 | [The fixes of each release](fixes-by-release.md) | Which release fixed what? |
