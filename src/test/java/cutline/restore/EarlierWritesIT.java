@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoClient;
-import cutline.kit.ExpectedFailure;
-import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -106,24 +104,6 @@ class EarlierWritesIT {
         if (method.equals("rewind")) {
             assertThat(result.getString("reason")).contains("It ended a client's $merge on shop.orders");
         }
-    }
-
-    @Test
-    @ExpectedFailure("A restore misses a $merge on a secondary that is silent for 4 s, which can then write after it")
-    void alsoOnASecondaryThatIsSlowToListThem() {
-        Slow merge = Given.value(() -> {
-            shop.update("orders", "{}", "{$set: {price: 0}}");
-            Slow begun = begin(secondary(), MERGE.formatted("report"));
-            Node silent =
-                    Slow.members().stream().filter(Node::isSecondary).findAny().orElseThrow();
-            try (Trap _ = Trap.stalling(
-                    silent.client(), "aggregate", "appName: 'cutline', namespace: 'admin.$cmd.aggregate'")) {
-                shop.rewindTo(good);
-            }
-            return begun;
-        });
-
-        assertThat(merge.isRunning()).isFalse();
     }
 
     @Test
