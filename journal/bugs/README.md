@@ -623,3 +623,5 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A build that could not start was awaited, or gave no cause](child-that-cannot-start.md)
 - [With one member down, a finished member left its slow peer](peer-left-beside-a-down-member.md)
 - [A restore without a plan was refused although a load would fit](unplanned-restore-never-loaded.md)
+- [A rebuilt member lacked definitions that no log has](member-rebuild-took-stored-definitions.md)
+- [A shard's rebuild dropped collections that had only been renamed or untracked](shard-rebuild-took-renames-for-drops.md)

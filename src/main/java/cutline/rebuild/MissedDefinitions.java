@@ -8,6 +8,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt;
+import cutline.past.GroupAt;
 import cutline.past.Name;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out the collections that a lost shard must have today. In its lost seconds it may have taken part in commands that
@@ -49,6 +51,7 @@ record MissedDefinitions(
         requireNoDatabaseMoved();
         Map<UUID, CatalogEntry> today = new LinkedHashMap<>();
         stored.forEach(entry -> follow(entry).ifPresent(kept -> today.put(kept.uuid(), kept)));
+        requireNoneRenamedAcrossDatabases(stored);
         now.collections().forEach((uuid, listed) -> {
             if (!today.containsKey(uuid) && isNeeded(listed)) {
                 today.put(uuid, created(uuid, listed));
@@ -62,6 +65,22 @@ record MissedDefinitions(
             }
         }
         return today;
+    }
+
+    /** A drop is followed, though the copy that a client had made just before may be among the lost writes. */
+    static List<String> remarksOnDrops(GroupAt logged, GroupAt rebuilt) {
+        List<String> dropped = logged.catalog().stream()
+                .filter(entry -> !entry.isTemporary() && Namespaces.isUserCollection(entry.db(), entry.name()))
+                .filter(entry -> rebuilt.collection(entry.uuid()).isEmpty())
+                .map(entry -> new Name(entry.db(), entry.name()).visible().toString())
+                .sorted()
+                .toList();
+        return dropped.isEmpty()
+                ? List.of()
+                : List.of("The lost seconds dropped " + String.join(", ", dropped)
+                        + ". Any copy that was made just before, as by"
+                        + " a rename into another database, may be lost. The store has the originals at "
+                        + logged.time().describe() + ".");
     }
 
     private void requireNoDatabaseMoved() {
@@ -85,10 +104,46 @@ record MissedDefinitions(
         }
         boolean isGone = entry.isTemporary()
                 || Namespaces.isResharding(entry.namespace())
-                || before.collections().containsKey(entry.uuid())
+                || (before.collections().containsKey(entry.uuid()) && !mayBeUntracked(entry))
                 || (before.identityOf(entry.db()).isPresent()
                         && !before.identityOf(entry.db()).equals(now.identityOf(entry.db())));
         return isGone ? Optional.empty() : Optional.of(entry);
+    }
+
+    /** {@code untrackUnshardedCollection} looks like a drop. If it was one, that is lost like any write of this shard alone. */
+    private boolean mayBeUntracked(CatalogEntry entry) {
+        return isUnshardedHere(before.collections().get(entry.uuid()))
+                && isPrimary(now, entry.db())
+                && now.collections().values().stream()
+                        .noneMatch(listed ->
+                                StoredRouting.nameOf(listed).toString().equals(entry.namespace()));
+    }
+
+    /** Such a rename copies the documents under another UUID, so it looks like a drop and a new, empty collection. */
+    private void requireNoneRenamedAcrossDatabases(List<CatalogEntry> stored) {
+        Set<UUID> known = stored.stream().map(CatalogEntry::uuid).collect(Collectors.toSet());
+        List<Name> gone = unshardedHere(before, uuid -> !now.collections().containsKey(uuid));
+        for (Name made : unshardedHere(
+                now, uuid -> !known.contains(uuid) && !before.collections().containsKey(uuid))) {
+            for (Name source : gone) {
+                if (!source.db().equals(made.db())) {
+                    throw cannotFollow(source + " may have been renamed to " + made);
+                }
+            }
+        }
+    }
+
+    private List<Name> unshardedHere(StoredRouting routing, Predicate<UUID> chosen) {
+        return routing.collections().entrySet().stream()
+                .filter(each -> chosen.test(each.getKey()) && isUnshardedHere(each.getValue()))
+                .map(each -> StoredRouting.nameOf(each.getValue()))
+                .toList();
+    }
+
+    private boolean isUnshardedHere(CollectionAt.@Nullable Sharding listed) {
+        return listed != null
+                && Fields.flag(listed.config(), UNSPLITTABLE, false)
+                && listed.chunks().shards().contains(shard);
     }
 
     /** Shards may differ on purpose, so only what has changed on another is taken over. */

@@ -169,6 +169,8 @@ final class ShardRebuild extends RebuildJob {
         mend.finish(rows.stale().value().orElseThrow().ids(), lease.holder().name());
 
         GroupAt built = stored().at(shard, plan.anchor().time());
+        List<String> dropped = MissedDefinitions.remarksOnDrops(stored().at(shard, end.settled()), built);
+        advance(state -> state.remarking(dropped));
         List<String> excluded = Rebuilds.excludedIn(built);
         if (!excluded.isEmpty()) {
             advance(state -> state.remarking(List.of(

@@ -37,7 +37,7 @@ public final class CatalogComparison {
     }
 
     /** Empty for a member's own tables, which have no UUID. */
-    static Optional<CatalogEntry> entryIn(BsonDocument listing) {
+    public static Optional<CatalogEntry> entryIn(BsonDocument listing) {
         return Optional.of(listing)
                 .filter(each -> each.getDocument("md").getDocument("options").containsKey("uuid"))
                 .map(CatalogEntry::fromListCatalog);

@@ -54,6 +54,8 @@ class MemberRebuildIT {
         site.collection("depot.seen").insertOne(new Document("_id", 1));
         site.cluster().config().primary().admin(new Document("refreshLogicalSessionCacheNow", 1));
         site.sandbox().cli().json("backup");
+        // No log has this, and a member without it would miss measurements.
+        depot.runCommand(Document.parse("{collMod: 'series', timeseriesBucketsMayHaveMixedSchemaData: true}"));
 
         Node member = shard.secondaries().getFirst();
         Cli.Result healthy = site.cli().run("rebuild", "--member", member.address(), "--yes");

@@ -65,6 +65,24 @@ class MissedDefinitionsTest {
     }
 
     @Test
+    void anUnshardedCollectionThatMayOnlyHaveLostItsRoutingKeepsItsDocuments() {
+        StoredRouting none = routing("lost", 1, Map.of());
+
+        assertThat(today(alone("{unsplittable: true}"), none, entry("a", FIRST)))
+                .containsExactly(entry("a", FIRST));
+        assertThat(today(alone("{}"), none, entry("a", FIRST))).isEmpty();
+    }
+
+    @Test
+    void whatMayBeARenameIntoAnotherDatabaseIsRefused() {
+        assertRefused(
+                "db.a may have been renamed to other.a",
+                routing("peer", 1, Map.of(FIRST, "a"), "lost", "lost", "{unsplittable: true}"),
+                routing("peer", 1, Map.of(SECOND, "a"), "lost", "lost", "{unsplittable: true, _id: 'other.a'}"),
+                entry("a", FIRST));
+    }
+
+    @Test
     void aNewCollectionThatNoPeerHasGetsItsShardKeysIndex() {
         assertThat(today(routing("lost", 1, Map.of()), routing("lost", 1, Map.of(FIRST, "a"))))
                 .flatMap(CatalogEntry::indexes)

@@ -335,6 +335,7 @@ class RebuildIT {
         }
         assertThat(answers).isSubsetOf((long) Disaster.KEYS_A_SHARD);
 
+        assertThat(rebuild.await().succeeded().out()).containsPattern("The lost seconds dropped [^\"]*shop.dropped");
         assertThat(rebuild.await().succeeded().json().getList("torn", Document.class))
                 .map(torn -> torn.getList("documents", Document.class).stream()
                         .map(document -> document.getString("namespace") + " " + document.getString("id"))

@@ -27,8 +27,8 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Makes the data folder of one member of a healthy shard, as it was at one entry of the primary's oplog. The users' databases come
- * from the store, and the server's own tables from the primary. Replication does the rest.
+ * Makes the data folder of one member of a healthy shard, as it was at one entry of the primary's oplog. The users' documents come
+ * from the store, and their definitions and the server's own tables from the primary. Replication does the rest.
  *
  * @param connector has a login that may read every table of the primary
  */
@@ -53,7 +53,7 @@ record MemberSeed(MemberPlan plan, RebuildRows rows, Connector connector, EmptyM
             progress.update("waiting for the shard's log", 0, 0);
             awaitLog(new Archive(store), tables.time());
 
-            new StoredShard(plan.store(), store, plan.groups(), tables.time())
+            new StoredShard(plan.store(), store, plan.groups(), tables.time(), tables.catalog()::inPlaceOf)
                     .restoreInto(folder, member, alone(folder, onBuilt), () -> true, clock, progress, server -> {
                         SeedTables seed = new SeedTables(server);
                         tables.writeTo(seed, folder.tables());

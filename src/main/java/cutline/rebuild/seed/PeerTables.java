@@ -49,7 +49,7 @@ import org.bson.RawBsonDocument;
  *
  * @param entry that of the oplog
  */
-public record PeerTables(BsonBinary entry, List<Table> tables) {
+public record PeerTables(BsonBinary entry, List<Table> tables, PeerCatalog catalog) {
     private static final String LIST = "tables.bson";
     private static final String TRANSACTIONS = "config.transactions";
     private static final String PRE_IMAGES = "config.system.preimages";
@@ -143,7 +143,8 @@ public record PeerTables(BsonBinary entry, List<Table> tables) {
                 new BsonBinary(oplog.at(quiet.get()).orElseThrow()),
                 definitions.stream()
                         .map(each -> new Table(each, save(primary, each, quiet.get(), folder)))
-                        .toList());
+                        .toList(),
+                PeerCatalog.at(primary.server(), quiet.get()));
         // What was read with no snapshot might otherwise be of a history that has been rolled back.
         primary.awaitMajority();
         if (!primary.election().equals(election)) {

@@ -39,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
@@ -76,7 +77,7 @@ final class ShardSeed implements Seed {
     public void build(SeedFolder folder, Runnable onBuilt, StepProgress progress) {
         SeedSharing sharing = new SeedSharing(rows, group(), folder, company, onBuilt, clock);
         try (ObjectStore store = Stores.open(plan.store())) {
-            StoredShard stored = new StoredShard(plan.store(), store, plan.groups(), time());
+            StoredShard stored = new StoredShard(plan.store(), store, plan.groups(), time(), UnaryOperator.identity());
             List<CatalogEntry> catalog = stored.catalog();
             StoredRouting routing = stored.read(Group.CONFIG_SHARD, StoredRouting::of);
             stored.restoreInto(folder, member, sharing, sharing::readsAllBack, clock, progress, server -> {

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
@@ -41,12 +42,18 @@ import org.bson.RawBsonDocument;
  *
  * @param store {@code address}, opened
  * @param groups the config group, and then the shard
+ * @param definitions turns the stored catalog into the one to build
  */
-record StoredShard(StoreAddress address, ObjectStore store, List<Group> groups, ClusterTime time) {
+record StoredShard(
+        StoreAddress address,
+        ObjectStore store,
+        List<Group> groups,
+        ClusterTime time,
+        UnaryOperator<List<CatalogEntry>> definitions) {
     private static final String VIEWS = "system.views";
 
     List<CatalogEntry> catalog() {
-        return read(name(), GroupAt::catalog);
+        return definitions.apply(read(name(), GroupAt::catalog));
     }
 
     /** For a small table. */
