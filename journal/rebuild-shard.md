@@ -88,4 +88,3 @@ Each note holds a random id, so it should cost about 20 bytes for each session i
 3. What the shard held of an arrived range is deleted only after the build. If such a document and the donor's have one key in a unique index, the rebuild is refused, although it could be made right.
 4. A standby across a rebuild and x.509 are untried. So is a reshard in flight, which is refused by its rows. Two groups at once are refused. A shard with corrupt data would need an earlier end of its log, which cannot be chosen.
 5. The replica set's tags, priorities and hidden members are not in the store. The lists of torn and stale documents keep their ids for two weeks, and `forget` does not clear them. Compaction could drop session notes after 30 minutes.
-6. A second fold's alarm calls the rebuild a restore.

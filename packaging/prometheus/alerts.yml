@@ -93,14 +93,14 @@ groups:
         expr: max without (instance) (cutline_builds_differing) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Documents that a restore by files wrote differ from the backup's."
+          summary: "Documents that a restore by files or a rebuild wrote differ from the backup's."
           action: "'cutline status' names the collections. Follow 'Restored documents differ' in docs/runbooks.md."
 
       - alert: CutlineRestoredDocumentsUnchecked
         expr: max without (instance) (cutline_builds_unchecked) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Documents that a restore by files wrote could not be checked."
+          summary: "Documents that a restore by files or a rebuild wrote could not be checked."
           action: "'cutline status' says why. Follow 'Restored documents differ' in docs/runbooks.md."
 
       - alert: CutlineShardEmptied

@@ -51,7 +51,7 @@ public record BuildJudge(Control control, Optional<Archive> own, Clock clock) {
 
     /** Whichever fold erred, the store's history of those collections is not the cluster's. The row goes last, as it ends the check. */
     private void raiseAlarm(BuildChecks checks, BuildCheck check, List<String> names) {
-        String reason = "the documents that restore " + check.operation() + " wrote to " + Units.some(names) + " on "
+        String reason = "the documents that " + check.origin() + " wrote to " + Units.some(names) + " on "
                 + check.group().name() + " differ from the backup's";
         LOG.error(reason);
         BadHistory bad = new BadHistory(check.group().id(), BadHistory.Kind.WRONG, check.armedBy(), check.armedBy());

@@ -327,11 +327,11 @@ public final class Metrics {
         addProofs(cluster.proofs());
         gauge(
                 "builds_differing",
-                "How many groups got other documents from a restore by files than a second fold gives.",
+                "How many groups got other documents from a restore by files or a rebuild than a second fold gives.",
                 cluster.doubtedBuilds().stream().filter(BuildCheck::differs).count());
         gauge(
                 "builds_unchecked",
-                "How many groups' documents from a restore by files could not be folded a second time.",
+                "How many groups' documents from a restore by files or a rebuild could not be folded a second time.",
                 cluster.doubtedBuilds().stream().filter(BuildCheck::isGivenUp).count());
         gauge("groups_without_log", "How many groups have no agent that stores their log.", cluster.groupsWithoutLog());
         flag(

@@ -184,7 +184,7 @@ record Operator(
             case GOALS -> new Objectives(backups).setAndUnset();
             case EXPLAIN -> new Explaining(backups, restores).ask(dice);
             case TIDY -> backups.tidy();
-            case LOAD -> restores.whole("load", dice);
+            case LOAD -> restores.loadForSure(dice);
             case REWIND -> restores.whole("rewind", dice);
             case RECENT_REWIND -> restores.ofTheLastSeconds(dice);
             case BUSY_REWIND -> new BusyRewinds(restores).rewind(dice);

@@ -20,6 +20,7 @@ class PromisesIT {
         Report report = Check.run(options, SEED);
 
         assertThat(report.passed()).as(report::toString).isTrue();
+        assertThat(report.outcomes()).contains("restore load done");
         assertThat(report.faults()).isPositive();
         assertThat(report.verdict().checks())
                 .containsKeys(Promise.EXACT_TIME, Promise.FENCE, Promise.ONE_OPERATION, Promise.RESTORE, Promise.KEPT);

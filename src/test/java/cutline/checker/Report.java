@@ -13,16 +13,23 @@ import cutline.checker.record.Write;
 import cutline.checker.rules.Verdict;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One run's figures and violations. {@code breakdown} is why the run ended early, if it did. */
+/**
+ * One run's figures and violations.
+ *
+ * @param outcomes the kinds of operation that it saw, such as {@code restore load done}
+ * @param breakdown why the run ended early, if it did
+ */
 record Report(
         long seed,
         int faults,
         int operations,
+        Set<String> outcomes,
         String figures,
         Verdict verdict,
         @Nullable RuntimeException breakdown) {
@@ -32,6 +39,7 @@ record Report(
         List<Command> commands = history.all(Command.class);
         List<StoreWrite> stored = history.all(StoreWrite.class);
         List<Outage> faults = history.all(Outage.class);
+        Map<String, Long> outcomes = count(history.all(Operation.class), Report::kind);
         String figures = String.join(
                 "\n  ",
                 "faults " + count(faults, Outage::kind),
@@ -39,7 +47,7 @@ record Report(
                         + count(history.all(Crash.class), crash -> crash.hadOldDisk() ? "on an old disk" : "otherwise"),
                 "client writes " + count(writes, write -> write.isAcknowledged() ? "acknowledged" : "unknown"),
                 "writes to orders " + count(orders, write -> write.acknowledged() ? "acknowledged" : "unknown"),
-                "operations " + count(history.all(Operation.class), Report::kind),
+                "operations " + outcomes,
                 "writes to staging " + history.all(Intrusion.class).size(),
                 "commands by exit status " + count(commands, command -> command.verb() + " " + command.status()),
                 "documents compared in get, find and export "
@@ -55,6 +63,7 @@ record Report(
                 seed,
                 faults.size(),
                 writes.size() + orders.size() + commands.size() + stored.size(),
+                outcomes.keySet(),
                 figures,
                 verdict,
                 breakdown);

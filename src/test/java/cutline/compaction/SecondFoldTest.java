@@ -12,6 +12,7 @@ import cutline.compaction.ModelGroup.Snapshot;
 import cutline.control.BuildCheck;
 import cutline.control.BuildChecks;
 import cutline.control.Control;
+import cutline.control.Operation;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Rows;
@@ -50,6 +51,7 @@ class SecondFoldTest {
     private final SecondFold alone = new SecondFold(control, PLAIN, _ -> archive, clock, Runnable::run);
     private Snapshot source;
     private long token;
+    private Operation.Kind kind = Operation.Kind.RESTORE;
 
     @BeforeEach
     void backUp() {
@@ -101,6 +103,17 @@ class SecondFoldTest {
         assertJudged(flipped);
         checks.needingOperator().forEach(checks::accept);
         assertThat(table.list(List.of(""))).isEmpty();
+    }
+
+    @Test
+    void theAlarmAboutARebuildCallsItOne() {
+        kind = Operation.Kind.REBUILD;
+        restoreInPlace(true);
+        BaseWriter writer = newHolder();
+        while (writer.step()) {}
+
+        assertThat(checks.needingOperator().getFirst().describe()).contains("(rebuild one, ");
+        assertThat(archive.view().withdrawn().getFirst().reason()).contains("that rebuild one wrote");
     }
 
     @Test
@@ -203,7 +216,7 @@ class SecondFoldTest {
                 null,
                 null);
         checks.begin(
-                new BuildCheck("one", PLAIN, source.time(), model.now()),
+                new BuildCheck(kind, "one", PLAIN, source.time(), model.now()),
                 List.of(new BuildChecks.Built(
                         "db.c", fill, new DocumentSum(sum.entries(), sum.valueBytes(), sum.valueHash()))));
     }

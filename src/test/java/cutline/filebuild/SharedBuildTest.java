@@ -18,6 +18,7 @@ import cutline.base.SystemClock;
 import cutline.compaction.SecondFold;
 import cutline.control.BuildCheck;
 import cutline.control.BuildChecks;
+import cutline.control.Operation;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
@@ -406,7 +407,7 @@ class SharedBuildTest {
                 null,
                 null);
         checks.begin(
-                new BuildCheck("one", shard, StoredImages.TIME, StoredImages.TIME.next()),
+                new BuildCheck(Operation.Kind.RESTORE, "one", shard, StoredImages.TIME, StoredImages.TIME.next()),
                 List.of(new BuildChecks.Built(built.name(), fill, built.sum().orElseThrow())));
         SecondFold fold = new SecondFold(control, shard, _ -> new Archive(store), clock, Runnable::run);
         clock.sleep(Duration.ofMinutes(2));

@@ -12,6 +12,7 @@ import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.control.BuildCheck;
 import cutline.control.BuildChecks;
+import cutline.control.Operation;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
@@ -246,6 +247,7 @@ final class MongoStagedGroup implements StagedGroup {
             new BuildChecks(job.context().control())
                     .begin(
                             new BuildCheck(
+Operation.Kind.RESTORE,
                                     job.operation(),
                                     job.context().group(),
                                     job.request().time(),

@@ -93,6 +93,15 @@ public record Restores(
         restore(new Plan(method, Scope.WHOLE), dice);
     }
 
+    /** A request that was refused, or that a fault kept from the cluster, is made again. */
+    public void loadForSure(Dice dice) {
+        Supplier<Operation> attempt = () -> {
+            whole("load", dice);
+            return history.all(Restore.class).getLast().operation();
+        };
+        terminal.until("a load to begin", attempt, Operation::began);
+    }
+
     /** No restore or new copy lies between, so each shard reads its primary's snapshot unless a fault causes an election. */
     public void ofTheLastSeconds(Dice dice) {
         terminal.awaitIdle();

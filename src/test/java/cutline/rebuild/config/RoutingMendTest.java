@@ -100,6 +100,16 @@ class RoutingMendTest {
         assertRefused("moved to b");
     }
 
+    /** Its oplog would show that, but a witness does not say it yet. Either shard then has the whole range. */
+    @Test
+    @ExpectedFailure("a rebuild of the config group is refused if the group was lost just after it committed a migration")
+    void aMigrationThatNoShardHasReadIsMendedIfItsRecipientTookNoWrite() {
+        a.gaveFirstRange("b", 101, false);
+        b.released.add(MOVE);
+
+        assertThatCode(this::mend).doesNotThrowAnyException();
+    }
+
     @Test
     @ExpectedFailure("A config group that is lost before either shard has read a migration's routing is not rebuilt")
     void aMigrationThatOnlyTheConfigGroupSawCommitIsMended() {
