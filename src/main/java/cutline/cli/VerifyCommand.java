@@ -317,9 +317,12 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private List<Span> times(ArchiveView view) {
+        if (id == null && !view.restorable().isEmpty()) {
+            return view.restorable(); // Only kept backups, if all that was not locked has been wiped.
+        }
         ClusterTime time = id == null ? Reading.newest(view) : Past.timeOfBackup(view, id);
         view.groupsAt(time); // Refuses a backup whose time can no longer be restored.
-        return id == null ? view.restorable() : List.of(new Span(time, time));
+        return List.of(new Span(time, time));
     }
 
     private static BsonDocument json(Damage damage) {

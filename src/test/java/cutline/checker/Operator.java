@@ -13,6 +13,7 @@ import cutline.checker.act.Drills;
 import cutline.checker.act.Erasures;
 import cutline.checker.act.Explaining;
 import cutline.checker.act.GivenUpIndexes;
+import cutline.checker.act.LockedBackups;
 import cutline.checker.act.ManyCollections;
 import cutline.checker.act.Objectives;
 import cutline.checker.act.Openings;
@@ -25,9 +26,9 @@ import cutline.checker.act.Tenants;
 import cutline.checker.act.Timelines;
 import cutline.checker.fault.Nemesis;
 import cutline.checker.fault.PlannedFaults;
+import cutline.checker.fault.StoreKind;
 import cutline.checker.record.History;
 import cutline.checker.record.LastingFault;
-import cutline.store.Scheme;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -140,7 +141,8 @@ record Operator(
         STANDBY_PAUSE,
         STANDBY_ABANDON,
         PROMOTE,
-        PROMOTE_EXCLUDING
+        PROMOTE_EXCLUDING,
+        LOCK_KEPT
     }
 
     /** With {@code only}, every step after the opening is one of those. */
@@ -148,7 +150,7 @@ record Operator(
         List<Step> impossible = Stream.concat(opening.stream(), only.stream())
                 .filter(step -> !canTake(step))
                 .toList();
-        Preconditions.checkArgument(impossible.isEmpty(), "%s need --standby, a sandbox or an s3 store", impossible);
+        Preconditions.checkArgument(impossible.isEmpty(), "%s need --standby, a sandbox or another --store-kind", impossible);
         (opening.isEmpty() && only.isEmpty() ? OPENING : opening).forEach(step -> take(step, dice.split()));
         Deque<Step> deck = new ArrayDeque<>();
         while (Instant.now().isBefore(deadline)) {
@@ -163,9 +165,12 @@ record Operator(
         if (OF_A_STANDBY.contains(step)) {
             return standby != null;
         }
+        if (step == Step.LOCK_KEPT) {
+            return standby == null && faults != null && faults.rig().storeKind() == StoreKind.MINIO;
+        }
         return faults == null
                 ? !WITH_OWN_FAULT.contains(step)
-                : faults.rig().storeKind() == Scheme.S3 || !ONLY_ON_S3.contains(step);
+                : faults.rig().storeKind() == StoreKind.S3 || !ONLY_ON_S3.contains(step);
     }
 
     private void take(Step step, Dice dice) {
@@ -181,6 +186,7 @@ record Operator(
             case CANCEL_BACKUP -> backups.cancelled(dice);
             case IN_A_ROW -> backups.inARow(dice);
             case NAMES -> backups.named(dice);
+            case LOCK_KEPT -> new LockedBackups(backups).takeOne();
             case GOALS -> new Objectives(backups).setAndUnset();
             case EXPLAIN -> new Explaining(backups, restores).ask(dice);
             case TIDY -> backups.tidy();

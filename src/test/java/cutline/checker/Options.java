@@ -1,9 +1,9 @@
 package cutline.checker;
 
 import cutline.checker.fault.NodeFaults;
+import cutline.checker.fault.StoreKind;
 import cutline.checker.fault.SwapFaults;
 import cutline.lab.sandbox.ClusterSpec;
-import cutline.store.Scheme;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +65,8 @@ final class Options {
     @Option(names = "--mongodb", description = "The sandbox's version.")
     String mongodb = ClusterSpec.DEFAULT_VERSION;
 
-    @Option(names = "--store-kind", description = "The sandbox's: ${COMPLETION-CANDIDATES}. Some faults need s3.")
-    Scheme storeKind = Scheme.S3;
+    @Option(names = "--store-kind", description = "The sandbox's: ${COMPLETION-CANDIDATES}. Some faults need s3, and lock_kept needs minio.")
+    StoreKind storeKind = StoreKind.S3;
 
     @Option(names = "--keep", description = "Keep the history and logs of a run with no violation too.")
     boolean keep;

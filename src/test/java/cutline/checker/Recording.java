@@ -1,5 +1,6 @@
 package cutline.checker;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -13,6 +14,7 @@ import cutline.checker.act.Backups;
 import cutline.checker.act.Camera;
 import cutline.checker.act.Clients;
 import cutline.checker.act.Database;
+import cutline.checker.act.LockedBackups;
 import cutline.checker.act.Members;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Standby;
@@ -154,6 +156,12 @@ final class Recording {
             Picture last = backups.hourlyForSure();
             terminal.run("prune");
             terminal.run("verify");
+            LockedBackups locked = new LockedBackups(backups);
+            if (rig != null && !locked.all().isEmpty()) {
+                wipeAmidWork(locked, database, rig);
+                restoreEachElsewhere(locked, terminal, rig);
+                return;
+            }
             if (standby != null) {
                 standby.followAMove();
                 judged = camera.now();
@@ -178,8 +186,36 @@ final class Recording {
         ofStandby.all(Record.class).forEach(event -> history.add(new AtStandby(event)));
     }
 
+    /** The agents go on for a while with what is left. */
+    private void wipeAmidWork(LockedBackups locked, Database database, Rig rig) {
+        try (Clients clients = new Clients(database, locked.backups().camera(), history, dice.split());
+                Nemesis nemesis = new Nemesis(rig, options.faults, history, dice.split())) {
+            clients.start();
+            nemesis.start();
+            locked.awaitLocks();
+            history.note("the wipe left " + rig.wipeStore());
+            sleepUninterruptibly(dice.seconds(20, 60));
+        }
+        rig.loseCluster();
+    }
+
+    /** First beside what the agents wrote after the wipe, and then from the locked objects alone. */
+    private void restoreEachElsewhere(LockedBackups locked, Terminal old, Rig rig) {
+        try (Sandbox fresh = rig.startAnotherCluster()) {
+            locked.all().forEach(backup -> restoreInto(fresh, backup.picture(), old));
+            history.note("the second wipe left " + rig.wipeStore());
+            old.insist(old.withStore("--from", "verify"));
+            locked.all().forEach(backup -> restoreInto(fresh, backup.picture(), old));
+        }
+    }
+
     private void restoreElsewhere(Picture target, Terminal old, Rig rig) {
         try (Sandbox fresh = rig.startAnotherCluster()) {
+            restoreInto(fresh, target, old);
+        }
+    }
+
+    private void restoreInto(Sandbox fresh, Picture target, Terminal old) {
             Terminal terminal = old.at(fresh.cli(), history);
             String time = Times.spell(target.mark().time());
             Command request = terminal.run(terminal.withStore(
@@ -193,7 +229,6 @@ final class Recording {
             Operation restore = terminal.follow(request, false);
             Camera camera = new Camera(new Database(fresh.cluster().client(), options.megabytes), history);
             history.add(new Elsewhere(restore, target, camera.nowOffTheRecord()));
-        }
     }
 
     private static MongoClient connect(String uri) {

@@ -18,34 +18,28 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** {@code init --lock kept}, in a MinIO bucket that has Object Lock and no default retention. */
 class LockedBackupIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    private static final String BUCKET = "backups";
     private static final String STORE = "s3://backups/prod";
     private static final Duration PATIENCE = Duration.ofMinutes(4);
 
-    private static LocalMinio minio;
+    private static LockingBucket minio;
     private static Sandbox sandbox;
     private static Cli cli;
 
     @BeforeAll
     static void start() {
-        minio = LAB.closing(new LocalMinio(LAB.newFolder()));
-        try (S3Client s3 = minio.client(LocalMinio.ADMINISTRATOR)) {
-            s3.createBucket(bucket -> bucket.bucket(BUCKET).objectLockEnabledForBucket(true));
+        minio = LAB.closing(new LockingBucket(LAB.newFolder()));
+        try (S3Client s3 = minio.administrator()) {
             s3.createBucket(bucket -> bucket.bucket("versioned"));
             s3.putBucketVersioning(
                     bucket -> bucket.bucket("versioned").versioningConfiguration(to -> to.status("Enabled")));
@@ -105,12 +99,16 @@ class LockedBackupIT {
         awaitLockedFor(kept, 89);
         assertThat(cli.run("delete", kept, "--dry-run").succeeded().err()).contains("It is locked until");
         sandbox.agents().forEach(Child::kill);
-        Map<String, Instant> left = removeAllThatCanBe();
+        Map<String, Instant> left = minio.removeAllThatCanBe("prod");
 
         assertThat(left.keySet())
                 .anyMatch(key -> key.contains("/kept/" + kept + "/"))
                 .noneMatch(key -> key.startsWith("groups/") && !key.contains("/kept/" + kept + "/"));
         assertThat(left).allSatisfy((key, until) -> assertThat(until).as(key).isAfter(inDays(29)));
+        for (String[] verify : List.of(new String[] {"verify"}, new String[] {"verify", kept})) {
+            assertThat(fromWiped(verify).succeeded().json().get("documents", Number.class).longValue()).isPositive();
+        }
+        System.out.println("COPY " + fromWiped("copy", "--to", STORE + "-2", "--to-endpoint", minio.endpoint()));
         people.drop();
         cli.json("init", "--store", STORE + "-3", "--lock", "off");
         sandbox.agents().forEach(Child::start);
@@ -127,6 +125,11 @@ class LockedBackupIT {
                 "--wait-for-lock",
                 "2min");
         assertThat(people.find().into(new ArrayList<>())).containsExactly(new Document("_id", 1));
+    }
+
+    private static Cli.Result fromWiped(String... arguments) {
+        return cli.run(ObjectArrays.concat(
+                arguments, new String[] {"--from", STORE, "--endpoint", minio.endpoint(), "--json"}, String.class));
     }
 
     private static void assertRefused(String... store) {
@@ -147,34 +150,5 @@ class LockedBackupIT {
 
     private static Instant inDays(int days) {
         return Instant.now().plus(days, ChronoUnit.DAYS);
-    }
-
-    /** As the bucket's administrator. Returns what is left of the store, but for the trial object, with its lock. */
-    private static Map<String, Instant> removeAllThatCanBe() {
-        Map<String, Instant> left = new TreeMap<>();
-        try (S3Client s3 = minio.client(LocalMinio.ADMINISTRATOR)) {
-            List<ListObjectVersionsResponse> pages =
-                    s3.listObjectVersionsPaginator(list -> list.bucket(BUCKET).prefix("prod/")).stream()
-                            .toList();
-            pages.stream()
-                    .flatMap(page -> page.versions().stream())
-                    .filter(object -> !object.key().startsWith("prod/" + StoreCheck.FOLDER))
-                    .forEach(object -> lockThatKeeps(s3, object.key(), object.versionId())
-                            .ifPresent(until -> left.put(object.key().substring("prod/".length()), until)));
-        }
-        return left;
-    }
-
-    private static Optional<Instant> lockThatKeeps(S3Client s3, String key, String version) {
-        try {
-            s3.deleteObject(
-                    delete -> delete.bucket(BUCKET).key(key).versionId(version).bypassGovernanceRetention(true));
-            return Optional.empty();
-        } catch (S3Exception locked) {
-            return Optional.of(
-                    s3.getObjectRetention(ask -> ask.bucket(BUCKET).key(key).versionId(version))
-                            .retention()
-                            .retainUntilDate());
-        }
     }
 }

@@ -79,6 +79,17 @@ public final class Camera {
         return Optional.empty();
     }
 
+    /** The judge's view too. DDL must have rested since before that time. */
+    Optional<Picture> tryAllOfBackup(String id, BsonTimestamp time) {
+        try {
+            Picture all = picture(time);
+            return Optional.of(keep(new Picture(all.mark(), all.judged(), id)));
+        } catch (MongoException e) {
+            history.note("a snapshot read at backup " + id + " failed: " + e.getMessage());
+            return Optional.empty();
+        }
+    }
+
     List<Picture> album() {
         return List.copyOf(album);
     }

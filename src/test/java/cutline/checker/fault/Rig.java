@@ -15,7 +15,7 @@ import cutline.lab.sandbox.Sandbox;
 import cutline.store.Azurite;
 import cutline.store.Emulator;
 import cutline.store.GoogleStandIn;
-import cutline.store.Scheme;
+import cutline.store.LockingBucket;
 import cutline.store.server.Cable;
 import cutline.store.server.FaultyStoreProxy;
 import java.io.IOException;
@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ public final class Rig implements AutoCloseable {
 
     private final Path folder;
     private final String mongodbVersion;
-    private final Scheme storeKind;
+    private final StoreKind storeKind;
     private final Sandbox sandbox;
     private final @Nullable Emulator emulator;
     private final FaultyStoreProxy proxy;
@@ -51,7 +52,7 @@ public final class Rig implements AutoCloseable {
     private final CommandDelay commandDelay = new CommandDelay();
     private final Map<Node, Cable> cables = new HashMap<>();
 
-    public Rig(Path folder, String mongodbVersion, Scheme storeKind) throws IOException {
+    public Rig(Path folder, String mongodbVersion, StoreKind storeKind) throws IOException {
         this.storeKind = storeKind;
         this.folder = folder;
         this.mongodbVersion = mongodbVersion;
@@ -63,6 +64,7 @@ public final class Rig implements AutoCloseable {
         sandbox = Sandbox.startWithoutAgents(spec, folder);
         emulator = switch (storeKind) {
             case S3, FILE -> null;
+            case MINIO -> new LockingBucket(Folders.create(folder.resolve("data")));
             case GOOGLE -> new GoogleStandIn();
             case AZURE -> new Azurite(sandbox.logs());
         };
@@ -80,13 +82,18 @@ public final class Rig implements AutoCloseable {
 
     /** The store's URL, and then any {@code --endpoint} option. */
     public List<String> storeArguments() {
-        return storeKind == Scheme.FILE
-                ? List.of(storeKind.toString() + sandbox.store().bucketFolder())
-                : List.of(storeKind + LocalStore.BUCKET + "/" + LocalStore.PREFIX, "--endpoint", proxy.endpoint());
+        return storeKind == StoreKind.FILE
+                ? List.of(storeKind.scheme().toString() + sandbox.store().bucketFolder())
+                : List.of(storeKind.scheme() + LocalStore.BUCKET + "/" + LocalStore.PREFIX, "--endpoint", proxy.endpoint());
     }
 
-    public Scheme storeKind() {
+    public StoreKind storeKind() {
         return storeKind;
+    }
+
+    /** Of a store on MinIO. Returns the keys that stay. */
+    public Set<String> wipeStore() {
+        return ((LockingBucket) Objects.requireNonNull(emulator)).removeAllThatCanBe(LocalStore.PREFIX).keySet();
     }
 
     /** Leaves only the store, and that after a crash. */
@@ -119,7 +126,7 @@ public final class Rig implements AutoCloseable {
     }
 
     public void recordStoreInto(History history) {
-        if (storeKind == Scheme.S3) {
+        if (storeKind == StoreKind.S3) {
             tap.recordInto(history);
         }
     }

@@ -43,7 +43,7 @@ final class StoreFaults {
         return List.copyOf(
                 switch (rig.storeKind()) {
                     case S3 -> EnumSet.range(Kind.KILL_STORE, Kind.LATE_UPLOADS);
-                    case AZURE, GOOGLE -> EnumSet.range(Kind.STORE_ERRORS, Kind.LATE_UPLOADS);
+                    case MINIO, AZURE, GOOGLE -> EnumSet.range(Kind.STORE_ERRORS, Kind.LATE_UPLOADS);
                     case FILE -> EnumSet.of(Kind.UNMOUNT);
                 });
     }
