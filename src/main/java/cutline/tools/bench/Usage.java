@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Processor time and memory, as Linux accounts them. */
-final class Usage {
+public final class Usage {
     private static final Pattern PEAK_RSS = Pattern.compile("VmHWM:\\s+(\\d+) kB");
     private static final Pattern COMPILER = Pattern.compile("\\(C[12] Compiler");
     private static final int MILLIS_PER_TICK = 10;
@@ -27,7 +27,7 @@ final class Usage {
     private Usage() {}
 
     /** By process id, each with those that it started and that have ended, such as a build of files. */
-    static Map<Long, Duration> cpu(List<Child> processes) {
+    public static Map<Long, Duration> cpu(List<Child> processes) {
         return processes.stream()
                 .filter(Child::isAlive)
                 .map(Child::handle)
@@ -40,7 +40,7 @@ final class Usage {
     }
 
     /** What a process used before it was restarted is not counted. */
-    static Duration cpuSince(Map<Long, Duration> before, List<Child> processes) {
+    public static Duration cpuSince(Map<Long, Duration> before, List<Child> processes) {
         return cpu(processes).entrySet().stream()
                 .map(now -> now.getValue().minus(before.getOrDefault(now.getKey(), Duration.ZERO)))
                 .reduce(Duration.ZERO, Duration::plus);
