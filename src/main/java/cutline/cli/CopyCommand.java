@@ -105,15 +105,16 @@ final class CopyCommand implements Runnable {
                 ClusterTime earliest = Erasures.earliestTime(held.ledger().floor(), held.kept());
                 changeReports(reports -> reports.put(to.describe(), new CopyReport(to, through, earliest)));
             }
+            List<Span> offered = spans.isEmpty() ? held.restorable() : spans;
             // spotless:off
             output.result(
                     Json.object(
                             "state", "done",
                             "objects", copied.objects(),
                             "bytesCopied", copied.bytes(),
-                            "restorable", StatusJson.spans(spans)),
+                            "restorable", StatusJson.spans(offered)),
                     "Copied %s (%s) to %s.\n%s".formatted(
-                            Units.count(copied.objects(), "object"), Units.bytes(copied.bytes()), to.describe(), restorable(spans)));
+                            Units.count(copied.objects(), "object"), Units.bytes(copied.bytes()), to.describe(), restorable(offered)));
             // spotless:on
         }
     }

@@ -73,7 +73,7 @@ final class ListCommand implements Runnable {
                             .append("withdrawn", new BsonArray(json(view.withdrawn())))
                             .append("restores", new BsonArray(RestoreReport.json(restores))),
                     backups(view, undecided) + "\n"
-                            + restorable(Span.without(view.window().spans(), tooNew))
+                            + restorable(Span.without(view.window().spans(), tooNew), spans)
                             + (tooNew.isEmpty()
                                     ? ""
                                     : "\nOnly for a newer MongoDB version than this cluster's: "
@@ -186,9 +186,9 @@ final class ListCommand implements Runnable {
         return "\n" + table;
     }
 
-    private static String restorable(List<Span> spans) {
+    private static String restorable(List<Span> spans, List<Span> withKept) {
         if (spans.isEmpty()) {
-            return "Nothing can be restored.";
+            return withKept.isEmpty() ? "Nothing can be restored." : "Only the kept backups can be restored.";
         }
         Columns table = new Columns().row("RESTORABLE", "AS CLUSTER TIMES");
         spans.forEach(span -> table.row(Times.wholeSeconds(span), span.from() + " to " + span.to()));

@@ -48,7 +48,7 @@ final class StatusJson {
                 "operation", status.running() == null ? null : operation(status.running(), status.at()),
                 "standby", status.standby() == null ? null : StandbyReport.json(status.standby()),
                 "recovery", recovery(status.objectives()),
-                "locks", status.objectives().locks().locks().stream().filter(KeptLocks.Lock::whole).map(StatusJson::lock).toList(),
+                "locks", status.objectives().locks().runningAt(status.at()).stream().filter(KeptLocks.Lock::whole).map(StatusJson::lock).toList(),
                 "drills", status.proofs().drills().stream().map(StatusJson::drill).toList(),
                 "attention", attention.findings().stream().map(StatusJson::finding).toList(),
                 "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),

@@ -38,6 +38,10 @@ public record KeptLocks(@Nullable StoreAddress store, List<Lock> locks, String r
         return locks.stream().filter(lock -> lock.backup().equals(backup)).findAny();
     }
 
+    public List<Lock> runningAt(Instant now) {
+        return locks.stream().filter(lock -> lock.until().isAfter(now)).toList();
+    }
+
     public boolean covers(String backup, Instant until) {
         return on(backup)
                 .filter(lock -> lock.whole() && !lock.until().isBefore(until))
@@ -58,9 +62,7 @@ public record KeptLocks(@Nullable StoreAddress store, List<Lock> locks, String r
                 .map(old -> Comparators.max(
                         added, old, Comparator.comparing(Lock::until).thenComparing(Lock::whole)))
                 .orElse(added);
-        Stream<Lock> others = locks.stream()
-                .filter(lock ->
-                        !lock.backup().equals(added.backup()) && lock.until().isAfter(now));
+        Stream<Lock> others = runningAt(now).stream().filter(lock -> !lock.backup().equals(added.backup()));
         return new KeptLocks(store, Stream.concat(others, Stream.of(longest)).toList(), records);
     }
 

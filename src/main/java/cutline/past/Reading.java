@@ -46,6 +46,11 @@ public final class Reading {
                     "every stored time is withdrawn ("
                             + view.withdrawn().getLast().reason() + "); see 'cutline list'");
         }
+        if (spans.isEmpty() && !view.restorable().isEmpty()) {
+            throw new Refused(
+                    Refused.Kind.TIME,
+                    "only the store's kept backups can be read; name one, or its time, from 'cutline list'");
+        }
         if (spans.isEmpty()) {
             throw new Refused(Refused.Kind.TIME, "the store holds no finished backup; run 'cutline backup'");
         }

@@ -50,21 +50,28 @@ public record KeptLocking(
 
     /** Leaves nothing to do, unless it throws. */
     public void lockAll() {
-        if (!Goals.of(control).locksKept()) {
+        boolean isOn = Goals.of(control).locksKept();
+        KeptLocks done = KeptLocks.of(control, address);
+        if (!isOn && done.runningAt(clock.now()).isEmpty()) {
             return;
         }
         KeptList kept = archive.keptBackups().read();
-        List<KeptBackup> unexpired = kept.written().stream()
-                .filter(backup -> kept.expiryOf(backup).isAfter(clock.now()))
+        List<KeptBackup> wanted = kept.written().stream()
+                .filter(backup -> isOn && kept.expiryOf(backup).isAfter(clock.now()))
                 .toList();
-        if (unexpired.isEmpty()) {
+        // A lock outlasts '--lock off', a shorter policy and a delete.
+        KeptLocks planned = done;
+        for (KeptBackup backup : wanted) {
+            planned = planned.with(new Lock(backup.id(), backup.time(), kept.expiryOf(backup), false), clock.now());
+        }
+        List<Lock> held = planned.runningAt(clock.now());
+        if (held.isEmpty()) {
             return;
         }
         try (ObjectLocks locks = Stores.locks(address)) {
-            lockRecords(locks, kept, unexpired);
-            KeptLocks done = KeptLocks.of(control, address);
+            lockRecords(locks, held);
             List<RuntimeException> damage = new ArrayList<>();
-            for (KeptBackup backup : unexpired) {
+            for (KeptBackup backup : wanted) {
                 try {
                     if (!done.covers(backup.id(), kept.expiryOf(backup))) {
                         lockBases(locks, backup, kept.expiryOf(backup));
@@ -98,13 +105,12 @@ public record KeptLocking(
      * The ledger changes all the time, so it is locked again only when the floor passes a kept backup: a reader looks among those
      * only below it. Later withdrawals and erasures must outlive the backups too, or a wipe would undo them.
      */
-    private void lockRecords(ObjectLocks locks, KeptList kept, List<KeptBackup> unexpired) {
+    private void lockRecords(ObjectLocks locks, List<Lock> held) {
         ClusterTime floor = archive.ledger().read().floor();
         SortedMap<String, String> newest = Sequence.newestInEachFolder(archive.store());
         List<String> erasures = keysIn(Erasures.FOLDER).toList();
-        Stream<String> backups = unexpired.stream()
-                .map(backup ->
-                        backup.id() + kept.expiryOf(backup) + backup.time().isBefore(floor));
+        Stream<String> backups = held.stream()
+                .map(lock -> lock.backup() + lock.until() + lock.time().isBefore(floor)).sorted();
         Stream<String> others = newest.values().stream().filter(key -> !key.startsWith(Archive.LEDGER + "/"));
         String records = Hashing.sha256()
                 .hashString(
@@ -116,8 +122,7 @@ public record KeptLocking(
         if (KeptLocks.of(control, address).records().equals(records)) {
             return;
         }
-        Instant last = unexpired.stream()
-                .map(kept::expiryOf)
+        Instant last = held.stream().map(Lock::until)
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
         lock(
@@ -131,9 +136,9 @@ public record KeptLocking(
                 last);
         // An id may name a person, so it stays no longer than the backups that have the document.
         for (String erasure : erasures) {
-            unexpired.stream()
-                    .filter(backup -> !backup.time().isAfter(Erasures.lastTimeOf(erasure)))
-                    .map(kept::expiryOf)
+            held.stream()
+                    .filter(lock -> !lock.time().isAfter(Erasures.lastTimeOf(erasure)))
+                    .map(Lock::until)
                     .max(Comparator.naturalOrder())
                     .ifPresent(until -> lock(locks, List.of(erasure), until));
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
@@ -64,7 +65,7 @@ class LockedBackupIT {
     void whatIsLockedRestoresItsBackupAlone() {
         MongoCollection<Document> people =
                 sandbox.cluster().client().getDatabase("shop").getCollection("people");
-        people.insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
+        people.insertMany(List.of(new Document("_id", 1), new Document("_id", 2), new Document("_id", 4)));
         String[] init = {
             "init",
             "--store",
@@ -82,8 +83,9 @@ class LockedBackupIT {
         };
         assertThat(cli.run(init).status()).as("it asks").isEqualTo(2);
         cli.json(ObjectArrays.concat(init, "--yes"));
-        String kept = cli.json("backup").getString("id");
-        people.deleteOne(new Document("_id", 2));
+        Document backup = cli.json("backup");
+        String kept = backup.getString("id");
+        people.deleteMany(Filters.in("_id", 2, 4));
         people.insertOne(new Document("_id", 3));
         // It is the newest backup, so the floor cannot pass it.
         awaitLockedFor(kept, 29);
@@ -98,6 +100,10 @@ class LockedBackupIT {
         cli.json("init", "--keep-daily", "90d");
         awaitLockedFor(kept, 89);
         assertThat(cli.run("delete", kept, "--dry-run").succeeded().err()).contains("It is locked until");
+        cli.json("init", "--lock", "off");
+        awaitLockedFor(kept, 89);
+        cli.json("forget", "shop.people", "--id", "4", "--yes");
+        Await.until("the erasures to be locked", PATIENCE, () -> minio.isAllLocked("prod/erased/"));
         sandbox.agents().forEach(Child::kill);
         Map<String, Instant> left = minio.removeAllThatCanBe("prod");
 
@@ -105,10 +111,12 @@ class LockedBackupIT {
                 .anyMatch(key -> key.contains("/kept/" + kept + "/"))
                 .noneMatch(key -> key.startsWith("groups/") && !key.contains("/kept/" + kept + "/"));
         assertThat(left).allSatisfy((key, until) -> assertThat(until).as(key).isAfter(inDays(29)));
-        for (String[] verify : List.of(new String[] {"verify"}, new String[] {"verify", kept})) {
-            assertThat(fromWiped(verify).succeeded().json().get("documents", Number.class).longValue()).isPositive();
-        }
-        System.out.println("COPY " + fromWiped("copy", "--to", STORE + "-2", "--to-endpoint", minio.endpoint()));
+        assertThat(fromWiped("list").succeeded().out()).contains("Only the kept backups can be restored");
+        assertThat(fromWiped("get", "shop.people", "--id", "1").err()).contains("only the store's kept backups");
+        assertThat(fromWiped("verify").succeeded().out()).contains("They give");
+        assertThat(fromWiped("copy", "--to", STORE + "-2", "--json").succeeded().json().getList("restorable", Document.class)).hasSize(1);
+        String[] findInCopy = {"find", "shop.people", "--time", backup.getString("time"), "--from", STORE + "-2", "--endpoint", minio.endpoint()};
+        assertThat(cli.run(findInCopy).succeeded().out().lines().map(Document::parse)).containsExactly(new Document("_id", 1));
         people.drop();
         cli.json("init", "--store", STORE + "-3", "--lock", "off");
         sandbox.agents().forEach(Child::start);
@@ -129,7 +137,7 @@ class LockedBackupIT {
 
     private static Cli.Result fromWiped(String... arguments) {
         return cli.run(ObjectArrays.concat(
-                arguments, new String[] {"--from", STORE, "--endpoint", minio.endpoint(), "--json"}, String.class));
+                arguments, new String[] {"--from", STORE, "--endpoint", minio.endpoint()}, String.class));
     }
 
     private static void assertRefused(String... store) {

@@ -46,6 +46,13 @@ public final class LockingBucket implements Emulator {
         return left;
     }
 
+    boolean isAllLocked(String folder) {
+        try (S3Client s3 = administrator()) {
+            return s3.listObjectsV2Paginator(list -> list.bucket(LocalStore.BUCKET).prefix(folder)).contents().stream()
+                    .allMatch(object -> s3.headObject(head -> head.bucket(LocalStore.BUCKET).key(object.key())).objectLockRetainUntilDate() != null);
+        }
+    }
+
     S3Client administrator() {
         return minio.client(LocalMinio.ADMINISTRATOR);
     }
