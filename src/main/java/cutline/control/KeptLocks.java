@@ -6,7 +6,9 @@ import cutline.store.StoreAddress;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ public record KeptLocks(@Nullable StoreAddress store, List<Lock> locks, String r
 
     public static final KeptLocks NONE = new KeptLocks(null, List.of(), "");
 
-    /** @param whole false while only some of its objects may be locked that long */
+    /** @param whole false unless all of its objects are known to be locked that long */
     public record Lock(String backup, ClusterTime time, Instant until, boolean whole) {}
 
     public static KeptLocks of(Control control, StoreAddress store) {
@@ -70,8 +72,22 @@ public record KeptLocks(@Nullable StoreAddress store, List<Lock> locks, String r
         return new KeptLocks(store, locks, locked);
     }
 
-    private KeptLocks in(StoreAddress wanted) {
-        return store != null && store.isSameFolder(wanted) ? this : new KeptLocks(wanted, List.of(), "");
+    /** Those locks, and the records, are then made again. Their dates stay, as the bucket may hold them after all. */
+    public KeptLocks doubting(Predicate<Lock> which) {
+        List<Lock> next = locks.stream()
+                .map(lock -> new Lock(lock.backup(), lock.time(), lock.until(), lock.whole() && !which.test(lock)))
+                .toList();
+        return new KeptLocks(store, next, "");
+    }
+
+    KeptLocks in(StoreAddress wanted) {
+        if (store == null || !store.isSameFolder(wanted)) {
+            return new KeptLocks(wanted, List.of(), "");
+        }
+        // Another endpoint may be another server, or another name for the same.
+        return Objects.equals(store.endpoint(), wanted.endpoint())
+                ? this
+                : new KeptLocks(wanted, locks, records).doubting(_ -> true);
     }
 
     private static Rows<KeptLocks> rows(Control control) {

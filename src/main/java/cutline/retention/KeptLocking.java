@@ -51,8 +51,8 @@ public record KeptLocking(
     /** Leaves nothing to do, unless it throws. */
     public void lockAll() {
         boolean isOn = Goals.of(control).locksKept();
-        KeptLocks done = KeptLocks.of(control, address);
-        if (!isOn && done.runningAt(clock.now()).isEmpty()) {
+        KeptLocks noted = KeptLocks.of(control, address);
+        if (!isOn && noted.runningAt(clock.now()).stream().noneMatch(Lock::whole)) {
             return;
         }
         KeptList kept = archive.keptBackups().read();
@@ -60,7 +60,7 @@ public record KeptLocking(
                 .filter(backup -> isOn && kept.expiryOf(backup).isAfter(clock.now()))
                 .toList();
         // A lock outlasts '--lock off', a shorter policy and a delete.
-        KeptLocks planned = done;
+        KeptLocks planned = noted;
         for (KeptBackup backup : wanted) {
             planned = planned.with(new Lock(backup.id(), backup.time(), kept.expiryOf(backup), false), clock.now());
         }
@@ -69,7 +69,9 @@ public record KeptLocking(
             return;
         }
         try (ObjectLocks locks = Stores.locks(address)) {
+            checkNote(locks, noted, wanted);
             lockRecords(locks, held);
+            KeptLocks done = KeptLocks.of(control, address);
             List<RuntimeException> damage = new ArrayList<>();
             for (KeptBackup backup : wanted) {
                 try {
@@ -83,6 +85,17 @@ public record KeptLocking(
             if (!damage.isEmpty()) {
                 throw damage.getFirst();
             }
+        }
+    }
+
+    /** The bucket may have been filled anew from a copy, which has no locks. One object speaks for each backup. */
+    private void checkNote(ObjectLocks locks, KeptLocks noted, List<KeptBackup> backups) {
+        for (KeptBackup backup : backups) {
+            String manifest = backup.outcome().bases().getLast().manifest();
+            noted.on(backup.id())
+                    .filter(lock -> lock.whole() && !locks.isLocked(manifest, lock.until()))
+                    .ifPresent(lost -> KeptLocks.change(control, address, saved -> saved.doubting(lost::equals)));
+            progressed.run();
         }
     }
 

@@ -59,15 +59,8 @@ public final class ObjectLocks implements AutoCloseable {
      */
     public void lock(String key, Instant until) {
         Instant end = until.plusMillis(999).truncatedTo(ChronoUnit.SECONDS);
-        Optional<ObjectLockRetention> present = send(
-                Verb.READ,
-                key,
-                () -> client.getObjectRetention(
-                                ask -> ask.bucket(address.bucket()).key(address.root() + key))
-                        .retention());
-        if (present.map(ObjectLockRetention::retainUntilDate)
-                .filter(date -> !date.isBefore(end))
-                .isEmpty()) {
+        Optional<ObjectLockRetention> present = lockOn(key);
+        if (!lasts(present, end)) {
             ObjectLockRetentionMode mode =
                     present.map(ObjectLockRetention::mode).orElse(ObjectLockRetentionMode.COMPLIANCE);
             send(
@@ -79,9 +72,26 @@ public final class ObjectLocks implements AutoCloseable {
         }
     }
 
+    public boolean isLocked(String key, Instant until) {
+        return lasts(lockOn(key), until);
+    }
+
     @Override
     public void close() {
         bucket.close();
+    }
+
+    private Optional<ObjectLockRetention> lockOn(String key) {
+        return send(
+                Verb.READ,
+                key,
+                () -> client.getObjectRetention(
+                                ask -> ask.bucket(address.bucket()).key(address.root() + key))
+                        .retention());
+    }
+
+    private static boolean lasts(Optional<ObjectLockRetention> lock, Instant until) {
+        return lock.map(ObjectLockRetention::retainUntilDate).filter(date -> !date.isBefore(until)).isPresent();
     }
 
     /** Empty if there is no such object, or it has no lock. */

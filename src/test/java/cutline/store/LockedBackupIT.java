@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import cutline.chain.Chain;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
@@ -19,6 +20,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,12 @@ class LockedBackupIT {
         cli.json("backup");
         cli.json("forget", "shop.people", "--id", "2", "--yes");
 
+        Predicate<String> bases = key -> key.contains("/kept/" + kept + "/") && key.contains(Chain.SLOTS);
+        sandbox.agents().forEach(Child::pause);
+        minio.writeAgain(bases);
+        sandbox.agents().forEach(Child::resume);
+        Await.until("lost locks to be made again", PATIENCE, () -> minio.isAllLocked(bases));
+
         cli.json("init", "--keep-daily", "60d");
         awaitLockedFor(kept, 59);
         Await.until(
@@ -103,7 +111,7 @@ class LockedBackupIT {
         cli.json("init", "--lock", "off");
         awaitLockedFor(kept, 89);
         cli.json("forget", "shop.people", "--id", "4", "--yes");
-        Await.until("the erasures to be locked", PATIENCE, () -> minio.isAllLocked("prod/erased/"));
+        Await.until("the erasures to be locked", PATIENCE, () -> minio.isAllLocked(key -> key.startsWith("prod/erased/")));
         sandbox.agents().forEach(Child::kill);
         Map<String, Instant> left = minio.removeAllThatCanBe("prod");
 
@@ -115,7 +123,7 @@ class LockedBackupIT {
         assertThat(fromWiped("get", "shop.people", "--id", "1").err()).contains("only the store's kept backups");
         assertThat(fromWiped("verify").succeeded().out()).contains("They give");
         assertThat(fromWiped("copy", "--to", STORE + "-2", "--json").succeeded().json().getList("restorable", Document.class)).hasSize(1);
-        String[] findInCopy = {"find", "shop.people", "--time", backup.getString("time"), "--from", STORE + "-2", "--endpoint", minio.endpoint()};
+        String[] findInCopy = {"find", "shop.people", "--where", "{}", "--time", backup.getString("time"), "--from", STORE + "-2", "--endpoint", minio.endpoint()};
         assertThat(cli.run(findInCopy).succeeded().out().lines().map(Document::parse)).containsExactly(new Document("_id", 1));
         people.drop();
         cli.json("init", "--store", STORE + "-3", "--lock", "off");

@@ -1,5 +1,6 @@
 package cutline.store;
 
+import com.google.common.base.Preconditions;
 import cutline.lab.sandbox.LocalStore;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -7,9 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** MinIO, with a bucket that has Object Lock and no default retention. */
 public final class LockingBucket implements Emulator {
@@ -46,10 +50,21 @@ public final class LockingBucket implements Emulator {
         return left;
     }
 
-    boolean isAllLocked(String folder) {
+    /** The new versions have no lock, just as in a bucket that was filled anew. */
+    void writeAgain(Predicate<String> which) {
         try (S3Client s3 = administrator()) {
-            return s3.listObjectsV2Paginator(list -> list.bucket(LocalStore.BUCKET).prefix(folder)).contents().stream()
-                    .allMatch(object -> s3.headObject(head -> head.bucket(LocalStore.BUCKET).key(object.key())).objectLockRetainUntilDate() != null);
+            for (String key : keys(s3, which)) {
+                byte[] bytes = s3.getObjectAsBytes(get -> get.bucket(LocalStore.BUCKET).key(key)).asByteArray();
+                s3.putObject(put -> put.bucket(LocalStore.BUCKET).key(key), RequestBody.fromBytes(bytes));
+            }
+        }
+    }
+
+    boolean isAllLocked(Predicate<String> which) {
+        try (S3Client s3 = administrator()) {
+            return keys(s3, which).stream()
+                    .map(key -> s3.headObject(head -> head.bucket(LocalStore.BUCKET).key(key)))
+                    .allMatch(head -> head.objectLockRetainUntilDate() != null);
         }
     }
 
@@ -60,6 +75,12 @@ public final class LockingBucket implements Emulator {
     @Override
     public void close() {
         minio.close();
+    }
+
+    private static List<String> keys(S3Client s3, Predicate<String> which) {
+        List<String> keys = s3.listObjectsV2Paginator(list -> list.bucket(LocalStore.BUCKET)).contents().stream().map(S3Object::key).filter(which).toList();
+        Preconditions.checkState(!keys.isEmpty(), "there is no such object");
+        return keys;
     }
 
     private static Optional<Instant> lockThatKeeps(S3Client s3, String key, String version) {
