@@ -15,7 +15,7 @@ Neither of the first two was built.
   A reader looks among the kept backups only below the floor, or where a whole log is gone, so the ledger is locked again when the floor passes one.
 - An erasure is locked only as long as the backups that have its document, as an id may name a person.
 - S3 refuses a shorter date, and the bucket's default may be the longer one. So each lock is read first.
-- What is locked is noted in the control tables and not in the store. A note in the store would travel with `copy` into a bucket where it is false. Without the note the agents only lock it all again.
+- What is locked is noted in the control tables and not in the store. A note in the store would travel with `copy` into a bucket where it is false. Without the note the agents only lock it all again. They [check it against the bucket](bugs/locks-believed-after-a-move.md).
 - The note comes before the locks, so that `forget` never prints a date that is too early.
 
 `LockedBackupIT` removes, as MinIO's administrator, every version that can be removed from an encrypted store. It then restores the backup from the rest, without a document that was forgotten after the first lock.

@@ -571,6 +571,7 @@ These try the commands that find, undo and erase:
 | `drill` | One value is changed and restored. `verify --time` must fail before and pass after, and the result and `list` must be true |
 | `tenant` | Two tenants delete their documents in several collections, and an undo gives one of them theirs back. In one they share their ids |
 | `names` | A backup is labelled, listed and described, and a restore to it is tried under `--protect` without `--confirm` |
+| `lock_kept` | On MinIO, a backup is taken with `--keep` under `--lock kept`. The run then ends with a wipe of every version that can be deleted, under load and faults. Each such backup must restore into a new cluster, both beside what the agents wrote afterwards and after a second wipe |
 | `forget` | 40 customers are deleted and 5 of them forgotten. Then `get`, `find --from`, `undo` and `restore --only` ask for them |
 
 These bring a fault of their own, and the random faults rest while it lasts:

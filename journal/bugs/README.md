@@ -65,6 +65,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [`verify --time --from` passed a cluster that differed from that store](verify-reads-another-account.md)
 - [Going back to the store that a cluster had left was judged wrongly](way-back-from-a-copy-was-no-move.md)
 - [After a wipe of the store, its copy offered withdrawn times again](wipe-drops-withdrawals.md)
+- [After a move to another server, kept backups were never locked](locks-believed-after-a-move.md)
 - [A merge names uploads that the bucket has lost](merge-outlives-its-uploads.md)
 
 ## An erased document, or a document's value, got out
@@ -104,6 +105,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A restore showed erased documents, and some returned for good](restore-shows-erased-documents.md)
 - [A valid SAS token reached `status`](token-in-status.md)
 - [A mistaken `--password` was echoed](unknown-option-echoes-password.md)
+- [After `--lock off`, a wipe brought an erased document back](erasure-unlocked-after-lock-off.md)
 - [`open` still gave a document that was erased while it ran](open-gives-erased-document.md)
 
 ## One collection was taken for another, or lost behind a new UUID or name
