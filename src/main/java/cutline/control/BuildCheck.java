@@ -43,8 +43,8 @@ public record BuildCheck(
 
     /** Such as {@code shop.orders on shard1 (restore 1234, to 1800000000,1)}. */
     public String describe() {
-        return (differs() ? String.join(", ", differing) + " on " : "") + group.name() + " (" + origin()
-                + ", to " + restored + ")";
+        return (differs() ? String.join(", ", differing) + " on " : "") + group.name() + " (" + origin() + ", to "
+                + restored + ")";
     }
 
     /** Such as {@code rebuild 1234}. */

@@ -64,7 +64,8 @@ public record KeptLocks(@Nullable StoreAddress store, List<Lock> locks, String r
                 .map(old -> Comparators.max(
                         added, old, Comparator.comparing(Lock::until).thenComparing(Lock::whole)))
                 .orElse(added);
-        Stream<Lock> others = runningAt(now).stream().filter(lock -> !lock.backup().equals(added.backup()));
+        Stream<Lock> others =
+                runningAt(now).stream().filter(lock -> !lock.backup().equals(added.backup()));
         return new KeptLocks(store, Stream.concat(others, Stream.of(longest)).toList(), records);
     }
 

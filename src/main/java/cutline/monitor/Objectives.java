@@ -23,7 +23,10 @@ public record Objectives(Goals goals, @Nullable RecoveryEstimate recovery, KeptL
     /** If {@code probe} gets no new estimate from {@code archive} in its time, the last one stands. */
     static Objectives of(Control control, Optional<Archive> archive, Probe<Optional<RecoveryEstimate>> probe) {
         Goals goals = Goals.of(control);
-        KeptLocks locks = control.settings().value(Rows.ONLY).map(settings -> KeptLocks.of(control, settings.store())).orElse(KeptLocks.NONE);
+        KeptLocks locks = control.settings()
+                .value(Rows.ONLY)
+                .map(settings -> KeptLocks.of(control, settings.store()))
+                .orElse(KeptLocks.NONE);
         if (goals.recovery() == null) {
             return new Objectives(goals, null, locks);
         }

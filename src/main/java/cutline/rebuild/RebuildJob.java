@@ -80,7 +80,7 @@ public abstract sealed class RebuildJob implements Job permits ShardRebuild, Mem
                 .ifPresent(built -> new BuildChecks(agent.control())
                         .begin(
                                 new BuildCheck(
-operation.kind(),
+                                        operation.kind(),
                                         operation.id(),
                                         built.group(),
                                         built.time(),

@@ -123,7 +123,8 @@ public record KeptLocking(
         SortedMap<String, String> newest = Sequence.newestInEachFolder(archive.store());
         List<String> erasures = keysIn(Erasures.FOLDER).toList();
         Stream<String> backups = held.stream()
-                .map(lock -> lock.backup() + lock.until() + lock.time().isBefore(floor)).sorted();
+                .map(lock -> lock.backup() + lock.until() + lock.time().isBefore(floor))
+                .sorted();
         Stream<String> others = newest.values().stream().filter(key -> !key.startsWith(Archive.LEDGER + "/"));
         String records = Hashing.sha256()
                 .hashString(
@@ -135,9 +136,8 @@ public record KeptLocking(
         if (KeptLocks.of(control, address).records().equals(records)) {
             return;
         }
-        Instant last = held.stream().map(Lock::until)
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
+        Instant last =
+                held.stream().map(Lock::until).max(Comparator.naturalOrder()).orElseThrow();
         lock(
                 locks,
                 Streams.concat(

@@ -91,7 +91,9 @@ public final class ObjectLocks implements AutoCloseable {
     }
 
     private static boolean lasts(Optional<ObjectLockRetention> lock, Instant until) {
-        return lock.map(ObjectLockRetention::retainUntilDate).filter(date -> !date.isBefore(until)).isPresent();
+        return lock.map(ObjectLockRetention::retainUntilDate)
+                .filter(date -> !date.isBefore(until))
+                .isPresent();
     }
 
     /** Empty if there is no such object, or it has no lock. */

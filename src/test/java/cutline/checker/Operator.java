@@ -150,7 +150,8 @@ record Operator(
         List<Step> impossible = Stream.concat(opening.stream(), only.stream())
                 .filter(step -> !canTake(step))
                 .toList();
-        Preconditions.checkArgument(impossible.isEmpty(), "%s need --standby, a sandbox or another --store-kind", impossible);
+        Preconditions.checkArgument(
+                impossible.isEmpty(), "%s need --standby, a sandbox or another --store-kind", impossible);
         (opening.isEmpty() && only.isEmpty() ? OPENING : opening).forEach(step -> take(step, dice.split()));
         Deque<Step> deck = new ArrayDeque<>();
         while (Instant.now().isBefore(deadline)) {

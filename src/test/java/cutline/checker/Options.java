@@ -65,7 +65,9 @@ final class Options {
     @Option(names = "--mongodb", description = "The sandbox's version.")
     String mongodb = ClusterSpec.DEFAULT_VERSION;
 
-    @Option(names = "--store-kind", description = "The sandbox's: ${COMPLETION-CANDIDATES}. Some faults need s3, and lock_kept needs minio.")
+    @Option(
+            names = "--store-kind",
+            description = "The sandbox's: ${COMPLETION-CANDIDATES}. Some faults need s3, and lock_kept needs minio.")
     StoreKind storeKind = StoreKind.S3;
 
     @Option(names = "--keep", description = "Keep the history and logs of a run with no violation too.")

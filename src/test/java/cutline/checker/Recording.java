@@ -216,19 +216,19 @@ final class Recording {
     }
 
     private void restoreInto(Sandbox fresh, Picture target, Terminal old) {
-            Terminal terminal = old.at(fresh.cli(), history);
-            String time = Times.spell(target.mark().time());
-            Command request = terminal.run(terminal.withStore(
-                    "--from",
-                    "restore",
-                    "--time",
-                    time,
-                    "--yes",
-                    "--method",
-                    options.methods.contains("files") ? "files" : "load"));
-            Operation restore = terminal.follow(request, false);
-            Camera camera = new Camera(new Database(fresh.cluster().client(), options.megabytes), history);
-            history.add(new Elsewhere(restore, target, camera.nowOffTheRecord()));
+        Terminal terminal = old.at(fresh.cli(), history);
+        String time = Times.spell(target.mark().time());
+        Command request = terminal.run(terminal.withStore(
+                "--from",
+                "restore",
+                "--time",
+                time,
+                "--yes",
+                "--method",
+                options.methods.contains("files") ? "files" : "load"));
+        Operation restore = terminal.follow(request, false);
+        Camera camera = new Camera(new Database(fresh.cluster().client(), options.megabytes), history);
+        history.add(new Elsewhere(restore, target, camera.nowOffTheRecord()));
     }
 
     private static MongoClient connect(String uri) {

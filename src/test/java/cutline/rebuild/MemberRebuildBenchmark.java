@@ -42,8 +42,11 @@ class MemberRebuildBenchmark {
         site.sandbox().cli().limitedTo(PATIENCE).json("backup");
         Node member = shard.secondaries().getFirst();
         for (int round = 0; round < ROUNDS; round++) {
-            time("rebuild --member", site, member, () ->
-                site.cli().limitedTo(PATIENCE).json("rebuild", "--member", member.address(), "--yes"));
+            time(
+                    "rebuild --member",
+                    site,
+                    member,
+                    () -> site.cli().limitedTo(PATIENCE).json("rebuild", "--member", member.address(), "--yes"));
             time("initial sync", site, member, () -> {
                 shard.reconfigure(listed -> listed.add(new Document("_id", 100).append("host", member.address())));
                 Await.until("an initial sync", PATIENCE, member::isSecondary);
@@ -59,7 +62,10 @@ class MemberRebuildBenchmark {
         site.startEmpty(member);
 
         List<Child> own = List.of(member.process(), site.sandbox().agent(member));
-        List<Child> peers = shard.members().stream().filter(each -> !each.equals(member)).map(Node::process).toList();
+        List<Child> peers = shard.members().stream()
+                .filter(each -> !each.equals(member))
+                .map(Node::process)
+                .toList();
         List<Child> all = site.sandbox().processes();
         Map<Long, Duration> before = Usage.cpu(all);
         Stopwatch watch = Stopwatch.createStarted();

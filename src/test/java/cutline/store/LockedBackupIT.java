@@ -111,7 +111,8 @@ class LockedBackupIT {
         cli.json("init", "--lock", "off");
         awaitLockedFor(kept, 89);
         cli.json("forget", "shop.people", "--id", "4", "--yes");
-        Await.until("the erasures to be locked", PATIENCE, () -> minio.isAllLocked(key -> key.startsWith("prod/erased/")));
+        Await.until(
+                "the erasures to be locked", PATIENCE, () -> minio.isAllLocked(key -> key.startsWith("prod/erased/")));
         sandbox.agents().forEach(Child::kill);
         Map<String, Instant> left = minio.removeAllThatCanBe("prod");
 
@@ -122,9 +123,25 @@ class LockedBackupIT {
         assertThat(fromWiped("list").succeeded().out()).contains("Only the kept backups can be restored");
         assertThat(fromWiped("get", "shop.people", "--id", "1").err()).contains("only the store's kept backups");
         assertThat(fromWiped("verify").succeeded().out()).contains("They give");
-        assertThat(fromWiped("copy", "--to", STORE + "-2", "--json").succeeded().json().getList("restorable", Document.class)).hasSize(1);
-        String[] findInCopy = {"find", "shop.people", "--where", "{}", "--time", backup.getString("time"), "--from", STORE + "-2", "--endpoint", minio.endpoint()};
-        assertThat(cli.run(findInCopy).succeeded().out().lines().map(Document::parse)).containsExactly(new Document("_id", 1));
+        assertThat(fromWiped("copy", "--to", STORE + "-2", "--json")
+                        .succeeded()
+                        .json()
+                        .getList("restorable", Document.class))
+                .hasSize(1);
+        String[] findInCopy = {
+            "find",
+            "shop.people",
+            "--where",
+            "{}",
+            "--time",
+            backup.getString("time"),
+            "--from",
+            STORE + "-2",
+            "--endpoint",
+            minio.endpoint()
+        };
+        assertThat(cli.run(findInCopy).succeeded().out().lines().map(Document::parse))
+                .containsExactly(new Document("_id", 1));
         people.drop();
         cli.json("init", "--store", STORE + "-3", "--lock", "off");
         sandbox.agents().forEach(Child::start);

@@ -37,7 +37,10 @@ public final class LockingBucket implements Emulator {
         Map<String, Instant> left = new TreeMap<>();
         try (S3Client s3 = administrator()) {
             List<ListObjectVersionsResponse> pages =
-                    s3.listObjectVersionsPaginator(list -> list.bucket(LocalStore.BUCKET).prefix(folder)).stream()
+                    s3
+                            .listObjectVersionsPaginator(
+                                    list -> list.bucket(LocalStore.BUCKET).prefix(folder))
+                            .stream()
                             .toList();
             for (ListObjectVersionsResponse page : pages) {
                 page.deleteMarkers().forEach(marker -> remove(s3, marker.key(), marker.versionId()));
@@ -54,7 +57,9 @@ public final class LockingBucket implements Emulator {
     void writeAgain(Predicate<String> which) {
         try (S3Client s3 = administrator()) {
             for (String key : keys(s3, which)) {
-                byte[] bytes = s3.getObjectAsBytes(get -> get.bucket(LocalStore.BUCKET).key(key)).asByteArray();
+                byte[] bytes = s3.getObjectAsBytes(
+                                get -> get.bucket(LocalStore.BUCKET).key(key))
+                        .asByteArray();
                 s3.putObject(put -> put.bucket(LocalStore.BUCKET).key(key), RequestBody.fromBytes(bytes));
             }
         }
@@ -63,7 +68,8 @@ public final class LockingBucket implements Emulator {
     boolean isAllLocked(Predicate<String> which) {
         try (S3Client s3 = administrator()) {
             return keys(s3, which).stream()
-                    .map(key -> s3.headObject(head -> head.bucket(LocalStore.BUCKET).key(key)))
+                    .map(key ->
+                            s3.headObject(head -> head.bucket(LocalStore.BUCKET).key(key)))
                     .allMatch(head -> head.objectLockRetainUntilDate() != null);
         }
     }
@@ -78,7 +84,10 @@ public final class LockingBucket implements Emulator {
     }
 
     private static List<String> keys(S3Client s3, Predicate<String> which) {
-        List<String> keys = s3.listObjectsV2Paginator(list -> list.bucket(LocalStore.BUCKET)).contents().stream().map(S3Object::key).filter(which).toList();
+        List<String> keys = s3.listObjectsV2Paginator(list -> list.bucket(LocalStore.BUCKET)).contents().stream()
+                .map(S3Object::key)
+                .filter(which)
+                .toList();
         Preconditions.checkState(!keys.isEmpty(), "there is no such object");
         return keys;
     }
@@ -88,14 +97,15 @@ public final class LockingBucket implements Emulator {
             remove(s3, key, version);
             return Optional.empty();
         } catch (S3Exception locked) {
-            return Optional.of(
-                    s3.getObjectRetention(ask -> ask.bucket(LocalStore.BUCKET).key(key).versionId(version))
-                            .retention()
-                            .retainUntilDate());
+            return Optional.of(s3.getObjectRetention(
+                            ask -> ask.bucket(LocalStore.BUCKET).key(key).versionId(version))
+                    .retention()
+                    .retainUntilDate());
         }
     }
 
     private static void remove(S3Client s3, String key, String version) {
-        s3.deleteObject(delete -> delete.bucket(LocalStore.BUCKET).key(key).versionId(version).bypassGovernanceRetention(true));
+        s3.deleteObject(delete ->
+                delete.bucket(LocalStore.BUCKET).key(key).versionId(version).bypassGovernanceRetention(true));
     }
 }

@@ -247,7 +247,7 @@ final class MongoStagedGroup implements StagedGroup {
             new BuildChecks(job.context().control())
                     .begin(
                             new BuildCheck(
-Operation.Kind.RESTORE,
+                                    Operation.Kind.RESTORE,
                                     job.operation(),
                                     job.context().group(),
                                     job.request().time(),

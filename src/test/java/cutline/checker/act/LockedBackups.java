@@ -24,10 +24,14 @@ public record LockedBackups(Backups backups) {
 
     public void awaitLocks() {
         List<String> ids = all().stream().map(LockedBackup::id).toList();
-        terminal().until(
-                ids + " to be locked",
-                () -> terminal().run("status"),
-                status -> status.rows("locks").stream().map(lock -> Command.text(lock, "backup")).toList().containsAll(ids));
+        terminal()
+                .until(
+                        ids + " to be locked",
+                        () -> terminal().run("status"),
+                        status -> status.rows("locks").stream()
+                                .map(lock -> Command.text(lock, "backup"))
+                                .toList()
+                                .containsAll(ids));
     }
 
     private int tryOne() {

@@ -84,7 +84,10 @@ public final class Rig implements AutoCloseable {
     public List<String> storeArguments() {
         return storeKind == StoreKind.FILE
                 ? List.of(storeKind.scheme().toString() + sandbox.store().bucketFolder())
-                : List.of(storeKind.scheme() + LocalStore.BUCKET + "/" + LocalStore.PREFIX, "--endpoint", proxy.endpoint());
+                : List.of(
+                        storeKind.scheme() + LocalStore.BUCKET + "/" + LocalStore.PREFIX,
+                        "--endpoint",
+                        proxy.endpoint());
     }
 
     public StoreKind storeKind() {
@@ -93,7 +96,9 @@ public final class Rig implements AutoCloseable {
 
     /** Of a store on MinIO. Returns the keys that stay. */
     public Set<String> wipeStore() {
-        return ((LockingBucket) Objects.requireNonNull(emulator)).removeAllThatCanBe(LocalStore.PREFIX).keySet();
+        return ((LockingBucket) Objects.requireNonNull(emulator))
+                .removeAllThatCanBe(LocalStore.PREFIX)
+                .keySet();
     }
 
     /** Leaves only the store, and that after a crash. */

@@ -102,7 +102,8 @@ class RoutingMendTest {
 
     /** Its oplog would show that, but a witness does not say it yet. Either shard then has the whole range. */
     @Test
-    @ExpectedFailure("a rebuild of the config group is refused if the group was lost just after it committed a migration")
+    @ExpectedFailure(
+            "a rebuild of the config group is refused if the group was lost just after it committed a migration")
     void aMigrationThatNoShardHasReadIsMendedIfItsRecipientTookNoWrite() {
         a.gaveFirstRange("b", 101, false);
         b.released.add(MOVE);
