@@ -280,3 +280,8 @@ This repeats [the hardest case for sharing](#three-shards-that-build-once) at 85
 
 Sharing no longer loses here, and a closed port costs nothing that shows. But these machines built alone more slowly than the earlier ones, which took 32 s, so some of the change may be theirs.
 With a frozen member the builds took no longer, and the restore then waited for it before it went on. That case was not run with sharing off. Slow links and a port that drops packets were not run.
+
+## The last table
+
+**The question, written before any machine was borrowed.** The comparison on 48 shards rests on one run of each version, and no machine has been lost there.
+Does the gain hold over three runs of each in turn, with the code that is to be released? What does a machine that is destroyed during the build cost? The slowest of 48 groups sets the time, so fewer shards cannot say.
