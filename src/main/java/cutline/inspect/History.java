@@ -123,13 +123,15 @@ public final class History {
     private void replay(CollectionHistory history, Span span, Consumer<Revision> out) {
         for (Generation generation : history.generations()) {
             Optional<DocumentWrites> writes = history.writes(generation);
-            ClusterTime start = generation.span().from();
+            // What a restore by files has renamed into place is known only from the end of its switch.
+            ClusterTime start = writes.map(each -> each.start().time())
+                    .orElse(generation.span().from());
             jumpTo(
                     writes.map(each -> documentsIn(each.start(), each.collection()))
                             .orElse(List.of()),
                     writes.map(DocumentWrites::collection).orElse(null),
                     start,
-                    start.isAfter(span.from()),
+                    start.isAfter(span.from()) && start.equals(generation.span().from()),
                     out);
             writes.ifPresent(each -> follow(each, out));
         }

@@ -21,7 +21,9 @@ import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
 import cutline.fold.Folded;
+import cutline.inspect.History;
 import cutline.inspect.ObjectCheck;
+import cutline.inspect.Revision;
 import cutline.past.ClusterAt;
 import cutline.past.DocumentPiece;
 import cutline.past.DocumentPieces;
@@ -42,6 +44,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.bson.BsonInt32;
+import org.bson.BsonValue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -380,6 +386,31 @@ class HistoryAcrossFilesTest {
         DocumentWrites writes = history.writes(history.generations().getLast()).orElseThrow();
 
         assertThat(writes.read(writes.range()).toList()).isNotEmpty();
+    }
+
+    @Test
+    void aHistoryAcrossAPartialOneNamesOnlyTimesThatCanBeReadWithoutThatStore() {
+        ClusterTime renamed = restoreFromOther(true);
+        archive.ledger()
+                .update(ledger -> ledger.withDirty(ledger.dirty().stream()
+                        .map(span -> span.operation().equals("one")
+                                ? new DirtySpan("one", span.after(), renamed.next())
+                                : span)
+                        .flatMap(span ->
+                                span.operation().equals("one") ? Stream.of(span, span.partialMark()) : Stream.of(span))
+                        .toList()));
+        compactor.settle();
+        List<BsonValue> ids =
+                IntStream.range(0, 20).<BsonValue>mapToObj(BsonInt32::new).toList();
+        List<Revision> revisions = new ArrayList<>();
+
+        new History(archive.view().amidPartialRestores(), "db", "c", ids)
+                .replay(new Span(ClusterTime.MIN, ClusterTime.MAX), revisions::add);
+
+        assertThat(revisions)
+                .extracting(Revision::time)
+                .contains(renamed.next())
+                .doesNotContain(renamed);
     }
 
     @Test
