@@ -4,6 +4,8 @@ import static com.mongodb.ReadPreference.primary;
 import static com.mongodb.ReadPreference.secondary;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.kit.Given;
+import cutline.kit.ExpectedFailure;
 import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoClient;
 import cutline.kit.Lab;
@@ -106,6 +108,27 @@ class EarlierWritesIT {
         }
     }
 
+    /** Its client is connected to the member, so no router knows of it either. */
+    @Test
+    @ExpectedFailure("A restore misses a $merge on a secondary that does not answer, which can then write after it")
+    void alsoOnASecondaryThatDoesNotListThem() {
+        Slow merge = Given.value(() -> {
+            shop.update("orders", "{}", "{$set: {price: 0}}");
+            MongoClient member = Slow.members().stream()
+                    .filter(Node::isSecondary)
+                    .findAny()
+                    .orElseThrow()
+                    .client();
+            Slow begun = begin(member, secondary(), MERGE.formatted("report"));
+            try (Trap _ = Trap.on(member, "aggregate", "appName: 'cutline', namespace: 'admin.$cmd.aggregate'")) {
+                shop.rewindTo(good);
+            }
+            return begun;
+        });
+
+        assertThat(merge.isRunning()).isFalse();
+    }
+
     @Test
     void oneThatBeginsUnderTheBlockIsEndedToo() {
         shop.run("{create: 'later'}");
@@ -166,12 +189,16 @@ class EarlierWritesIT {
     }
 
     private Slow begin(ReadPreference where, String command) {
+        return begin(shop.restoring().client(), where, command);
+    }
+
+    private Slow begin(MongoClient client, ReadPreference where, String command) {
         String comment = UUID.randomUUID().toString();
         Document marked = Document.parse("{%s, comment: '%s'}".formatted(command, comment));
         Slow slow = new Slow(
                 comment,
                 CompletableFuture.runAsync(
-                        () -> shop.restoring().client().getDatabase("shop").runCommand(marked, where),
+                        () -> client.getDatabase("shop").runCommand(marked, where),
                         Thread::startVirtualThread));
         started.add(slow);
         Await.until(
