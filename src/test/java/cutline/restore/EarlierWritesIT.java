@@ -4,10 +4,10 @@ import static com.mongodb.ReadPreference.primary;
 import static com.mongodb.ReadPreference.secondary;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.kit.Given;
-import cutline.kit.ExpectedFailure;
 import com.mongodb.ReadPreference;
 import com.mongodb.client.MongoClient;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Given;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -198,8 +198,7 @@ class EarlierWritesIT {
         Slow slow = new Slow(
                 comment,
                 CompletableFuture.runAsync(
-                        () -> client.getDatabase("shop").runCommand(marked, where),
-                        Thread::startVirtualThread));
+                        () -> client.getDatabase("shop").runCommand(marked, where), Thread::startVirtualThread));
         started.add(slow);
         Await.until(
                 "the command to run",
