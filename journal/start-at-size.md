@@ -21,7 +21,7 @@ The machine had a load of 80 to 280 on 32 cores, so no change could be timed by 
 | **A large whole restore from another store is ordered without a plan** (`ObviousRoute`) | The whole first row but the JVM's start and the ledger. The leader repeated that check anyway |
 | Where there is a plan, the manifests are read beside the checks, arrays are sampled once, and another store's chains are read once | Two of the command's waits, and four requests for each group |
 | The command looks for a restore's result every 0.1 s, and closes its connections side by side | Up to 0.4 s, and a round trip for each shard |
-| The leader opens its route from the view of another store that it has just checked | 98 of its 410 requests for 49 groups, which were the two listings of each |
+| The leader opens its route from the view of another store that it has just checked | The two listings of each group. With a generated store of 49 groups the leader now makes 308 requests, where it made about 410. It was counted, and not timed |
 | A holder's looks at its members follow the time that their builds have left | No waiting. Its looks every 25 ms were 28% of its agent's time in a build's first minute, on a machine that also builds |
 
 The first leaves the agents no time to hear a request to measure before the order, and they answer none during an operation. So a command that has asked waits a second.
