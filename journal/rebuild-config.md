@@ -45,13 +45,14 @@ The command is killed once. It has passed on MongoDB 7.0, 8.0 and 8.3. `RoutingM
 With the keys deleted from the store, on 8.0, a client that alternated between two routers had no error in 40 writes until one router restarted. Then 19 of 40 failed with `KeyNotFound`, and none once both had restarted.
 The same trial saw a config shard and a copy of the store refused.
 
-`scripts/check --opening hourly,rebuild_config,auto` loses three members under transactions and migrations, kills a shard's primary meanwhile, and kills the command once. It has run twice, on seed 1 with 8.0 and no logins.
-No write was lost, no shard was copied, and the history was exact. **Both runs broke `COMPLETES` in the next step:** that restore had not ended after 6 minutes of random faults, at a load average of 200 to 300 on 32 cores.
-Its holders kept timing out and being replaced. My guess was the new group's default election timeout, so the step now puts the old settings back, but the second run failed alike. So did a control with a backup in place of the rebuild, at the same load, so the rebuild is not the cause. None has run on a quiet machine.
+`scripts/check --opening hourly,rebuild_config,auto` loses three members under transactions and migrations, kills a shard's primary meanwhile, and kills the command once. It has run three times, on seed 1 with 8.0 and no logins.
+No write was lost, no shard was copied, and the history was exact. **The first two runs broke `COMPLETES` in the next step:** that restore had not ended after 6 minutes of random faults, at a load average of 200 to 300 on 32 cores.
+My guess was the new group's default election timeout, so the step now puts the old settings back, but the second run failed alike. So did a control with a backup in place of the rebuild. Their logs were not kept.
 
-The logs of those three runs were not kept, and **the cause is unknown.** The control was repeated three times on e6a50a23, at a load average of 90 to 280, with no violation.
-`auto` chose a rewind, which took 162, 165 and 164 s from its first holder to its end. It took 164 s on de612f54, before that day's changes. This seed's faults set the time:
-they stop the router four times and the store once, and the restore has six or seven leaders. With `--opening hourly,load,files`, the load took 78 s and the files 88 s. `rebuild_config` was not run again.
+The third run, at a load average of about 145, had no violation in 84 faults. Its restore, a rewind, took 334 s of the 360 that are allowed, and its logs show why.
+It met 59 faults, and at least one was under way in 298 of those seconds. It had ten leaders, and each went on from the round that the last had reached, so none was stuck and no finished round was repeated.
+A round needs every group, the store and the router. Faults come by the clock, while elections, restarts and rounds take longer on a busy machine, so fewer rounds fit between them.
+That is the likely cause of the earlier failures too, and neither the system nor the limit was changed. The control took 162 to 165 s in four other runs, with six or seven leaders.
 
 ## Time
 

@@ -598,6 +598,7 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A test class came within seconds of its time limit](class-near-its-time-limit.md)
 - [The balancer split a test's range](balancer-split-a-tests-range.md)
 - [The checker misjudged a run of every step](checker-misjudges-a-run-of-every-step.md)
+- [The checker's rebuild step put every key on one shard](checker-put-every-key-on-one-shard.md)
 - [The checker took a copy's bookmark for a link](checker-trips-on-a-bookmark.md)
 - [The checker passed a run whose standby had stalled](checker-passes-a-stalled-standby.md)
 - [The test of a damaged object no longer made a rewind meet it](damage-test-passed-by-chance.md)

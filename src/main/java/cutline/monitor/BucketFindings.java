@@ -88,7 +88,7 @@ record BucketFindings(BucketProtection bucket, BooleanSupplier mayDeleteVersions
         Duration lock = bucket.lock();
         Duration needed = history.plus(IMAGE_AGE);
         String locked = lock == null
-                ? "with no Object Lock"
+                ? "with no default lock"
                 : "locked for " + Units.span(lock) + " in " + (bucket.lockBinds() ? "compliance" : "governance")
                         + " mode";
         boolean binds = lock != null && bucket.lockBinds();

@@ -121,7 +121,8 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
                     .collection("config.collections")
                     .updateOne(new Document("_id", namespace), Document.parse("{$set: {noBalance: true}}"));
             for (int shard = shards.size() - 1; shard >= 0; shard--) {
-                move(namespace, shard * KEYS_A_SHARD, shards.get(shard));
+                // With no upper bound, a range would take along a neighbour that had not needed to move.
+                database().admin(move(namespace, shard * KEYS_A_SHARD, shards.get(shard)).append("max", new Document("k", (shard + 1) * KEYS_A_SHARD)));
             }
             database()
                     .collection(namespace)
@@ -237,18 +238,17 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
 
     private void tryMove(List<String> shards, Dice dice) {
         try {
-            move(MOVING, dice.below(shards.size() * 10) * KEYS_A_SHARD / 10, dice.pick(shards));
+            database().admin(move(MOVING, dice.below(shards.size() * 10) * KEYS_A_SHARD / 10, dice.pick(shards)));
         } catch (MongoException e) {
             backups.history().note("a chunk move failed: " + e.getMessage());
         }
     }
 
-    private void move(String namespace, int from, String shard) {
-        database()
-                .admin(new Document("moveRange", namespace)
+    private static Document move(String namespace, int from, String shard) {
+        return new Document("moveRange", namespace)
                         .append("min", new Document("k", from))
                         .append("toShard", shard)
-                        .append("waitForDelete", true));
+                        .append("waitForDelete", true);
     }
 
     private Database database() {
