@@ -122,7 +122,9 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
                     .updateOne(new Document("_id", namespace), Document.parse("{$set: {noBalance: true}}"));
             for (int shard = shards.size() - 1; shard >= 0; shard--) {
                 // With no upper bound, a range would take along a neighbour that had not needed to move.
-                database().admin(move(namespace, shard * KEYS_A_SHARD, shards.get(shard)).append("max", new Document("k", (shard + 1) * KEYS_A_SHARD)));
+                database()
+                        .admin(move(namespace, shard * KEYS_A_SHARD, shards.get(shard))
+                                .append("max", new Document("k", (shard + 1) * KEYS_A_SHARD)));
             }
             database()
                     .collection(namespace)
@@ -246,9 +248,9 @@ public record ShardRebuilds(Backups backups, Restores restores, PlannedFaults fa
 
     private static Document move(String namespace, int from, String shard) {
         return new Document("moveRange", namespace)
-                        .append("min", new Document("k", from))
-                        .append("toShard", shard)
-                        .append("waitForDelete", true);
+                .append("min", new Document("k", from))
+                .append("toShard", shard)
+                .append("waitForDelete", true);
     }
 
     private Database database() {

@@ -64,7 +64,7 @@ public final class Rig implements AutoCloseable {
         sandbox = Sandbox.startWithoutAgents(spec, folder);
         emulator = switch (storeKind) {
             case S3, FILE -> null;
-            case MINIO -> new LockingBucket(Folders.create(folder.resolve("data")));
+            case MINIO -> new LockingBucket(folder);
             case GOOGLE -> new GoogleStandIn();
             case AZURE -> new Azurite(sandbox.logs());
         };
