@@ -60,15 +60,21 @@ public final class EmptySeat {
     /** @throws Refused unless the store has all that the shard held at {@code time} */
     public static void requireWholeIn(Archive archive, GroupView shard, ClusterTime time) {
         String name = shard.group().shard();
-        if (shard.coverage().baseFor(time).isEmpty()) {
-            throw Rebuilds.needsInitialSync(name + " has not been copied since its log began or last had a gap");
-        }
+        requireCopied(shard, time);
         for (Withdrawal bad : archive.withdrawals().awaitingImage(shard)) {
             throw Rebuilds.needsInitialSync("the stored history of " + name + " is withdrawn (" + bad.reason() + ")");
         }
         List<String> excluded = Rebuilds.excludedIn(new StoredGroups(archive).at(name, time));
         if (!excluded.isEmpty()) {
             throw Rebuilds.needsInitialSync("the backups exclude " + Units.some(excluded));
+        }
+    }
+
+    /** @throws Refused unless the store has an image of {@code group}, and a log from there to {@code time} */
+    public static void requireCopied(GroupView group, ClusterTime time) {
+        if (group.coverage().baseFor(time).isEmpty()) {
+            throw Rebuilds.needsInitialSync(
+                    group.group().shard() + " has not been copied since its log began or last had a gap");
         }
     }
 

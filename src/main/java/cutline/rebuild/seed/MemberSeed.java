@@ -24,6 +24,7 @@ import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -50,8 +51,8 @@ record MemberSeed(MemberPlan plan, RebuildRows rows, Connector connector, EmptyM
             progress.update("copying the primary's own tables", 0, 0);
             PeerTables tables =
                     PeerTables.in(folder.tables()).orElseGet(() -> PeerTables.copy(primary, folder.tables(), clock));
-            progress.update("waiting for the shard's log", 0, 0);
-            awaitLog(new Archive(store), tables.time());
+            progress.update("waiting for the log", 0, 0);
+            awaitLogs(new Archive(store), plan.groups(), tables.time(), clock);
 
             new StoredShard(plan.store(), store, plan.groups(), tables.time(), tables.catalog()::inPlaceOf)
                     .restoreInto(folder, member, alone(folder, onBuilt), () -> true, clock, progress, server -> {
@@ -65,18 +66,22 @@ record MemberSeed(MemberPlan plan, RebuildRows rows, Connector connector, EmptyM
         }
     }
 
-    private void awaitLog(Archive archive, ClusterTime time) {
+    /** The build reads every one of {@code groups} at {@code time}, and their logs advance apart. */
+    static void awaitLogs(Archive archive, List<Group> groups, ClusterTime time, Clock clock) {
         Duration began = clock.uptime();
         StoredGroups stored = new StoredGroups(archive);
-        while (FreshView.retrying(() -> stored.view(group().shard()).log().isBehind(time))) {
-            if (clock.since(began).compareTo(LONGEST_LOG_LAG) > 0) {
-                throw new Refused("the log of " + group().shard() + " is more than " + Units.span(LONGEST_LOG_LAG)
-                        + " behind; see 'cutline status'");
+        for (Group group : groups) {
+            while (FreshView.retrying(() -> stored.view(group.shard()).log().isBehind(time))) {
+                if (clock.since(began).compareTo(LONGEST_LOG_LAG) > 0) {
+                    throw new Refused("the log of " + group.name() + " is more than " + Units.span(LONGEST_LOG_LAG)
+                            + " behind; see 'cutline status'");
+                }
+                clock.sleep(POLL);
             }
-            clock.sleep(POLL);
         }
         FreshView.retrying(() -> {
-            EmptySeat.requireWholeIn(archive, stored.view(group().shard()), time);
+            EmptySeat.requireWholeIn(archive, stored.view(groups.getLast().shard()), time);
+            EmptySeat.requireCopied(stored.view(Group.CONFIG_SHARD), time);
             return true;
         });
     }
