@@ -1,14 +1,18 @@
 package cutline.rebuild;
 
+import com.mongodb.MongoCommandException;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.ReplicaSetConfig;
 import cutline.mongo.Server;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonValue;
@@ -23,8 +27,14 @@ record MemberAdmission(Server primary, String host, Runnable stillLeads) {
     private static final Duration CAUGHT_UP = Duration.ofSeconds(5);
     private static final Duration PROBE = Duration.ofSeconds(10);
     private static final int MOST_VOTERS = 7;
+    private static final Set<Integer> REJECTIONS = Set.of(
+            ErrorCodes.BAD_VALUE, ErrorCodes.INVALID_REPLICA_SET_CONFIG, ErrorCodes.INCOMPATIBLE_REPLICA_SET_CONFIG);
 
-    /** True once it is an ordinary member. */
+    /**
+     * True once it is an ordinary member.
+     *
+     * @throws Failure if the primary would never take the next change
+     */
     boolean step() {
         // A reply cannot be changed.
         ReplicaSetConfig config = new ReplicaSetConfig(
@@ -38,24 +48,28 @@ record MemberAdmission(Server primary, String host, Runnable stillLeads) {
                             .max()
                             .orElseThrow()
                     + 1;
-            BsonDocument member = Fields.of("_id", id, "host", host, "hidden", true, "priority", 0, "votes", 0);
-            config.document().getArray("members").add(member);
+            config.document()
+                    .getArray("members")
+                    .add(Fields.of("_id", id, "host", host, "hidden", true, "priority", 0, "votes", 0));
             reconfigure(config);
             return false;
         }
-        if (!Fields.flag(own.get(), "hidden", false)) {
-            return true;
+        BsonDocument member = own.get();
+        if (Fields.flag(member, "hidden", false)) {
+            if (lag().filter(lag -> lag.compareTo(CAUGHT_UP) <= 0).isPresent()) {
+                boolean hasRoom = config.hosts(MemberAdmission::votes).size() < MOST_VOTERS;
+                member.putAll(Fields.of("hidden", false, "votes", hasRoom ? 1 : 0));
+                reconfigure(config);
+            }
+            return false;
         }
-        if (lag().filter(lag -> lag.compareTo(CAUGHT_UP) <= 0).isPresent()) {
-            int votes = config.hosts(member -> member.getNumber("votes").intValue() > 0)
-                                    .size()
-                            < MOST_VOTERS
-                    ? 1
-                    : 0;
-            own.get().putAll(Fields.of("hidden", false, "priority", votes, "votes", votes));
+        // Beside an arbiter, the server refuses a priority until the vote has been committed.
+        if (votes(member) && member.getNumber("priority").doubleValue() == 0) {
+            member.put("priority", new BsonInt32(1));
             reconfigure(config);
+            return false;
         }
-        return false;
+        return true;
     }
 
     /** Empty unless it is a secondary. */
@@ -72,10 +86,28 @@ record MemberAdmission(Server primary, String host, Runnable stillLeads) {
     }
 
     private void reconfigure(ReplicaSetConfig config) {
+        int found = versionOf(config);
         BsonDocument next = config.document();
-        next.put("version", new BsonInt32(next.getNumber("version").intValue() + 1));
+        next.put("version", new BsonInt32(found + 1));
         next.remove("term");
         stillLeads.run();
-        primary.run(Server.ADMIN, Fields.of("replSetReconfig", next, "maxTimeMS", PROBE.toMillis()));
+        try {
+            primary.run(Server.ADMIN, Fields.of("replSetReconfig", next, "maxTimeMS", PROBE.toMillis()));
+        } catch (MongoCommandException e) {
+            // A change that has lost a race gets the same code.
+            if (REJECTIONS.contains(e.getCode()) && versionOf(ReplicaSetConfig.of(primary, PROBE)) == found) {
+                throw new Failure(host + " has its files, but its primary will not admit it: " + e.getErrorMessage()
+                        + ". Finish with rs.add() or rs.reconfig()");
+            }
+            throw e;
+        }
+    }
+
+    private static int versionOf(ReplicaSetConfig config) {
+        return config.document().getNumber("version").intValue();
+    }
+
+    private static boolean votes(BsonDocument member) {
+        return member.getNumber("votes").intValue() > 0;
     }
 }

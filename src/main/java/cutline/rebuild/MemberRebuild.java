@@ -15,6 +15,7 @@ import cutline.mongo.Connector;
 import cutline.mongo.Failovers;
 import cutline.mongo.MemberOplog;
 import cutline.mongo.Server;
+import cutline.mongo.ServerErrors;
 import cutline.mongo.Shard;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -113,11 +114,14 @@ final class MemberRebuild extends RebuildJob {
                 }
             } catch (MongoException e) {
                 obstacle = Faults.describe(e);
+                if (ServerErrors.isUnauthorized(e)) {
+                    throw new Failure(host + " has its files, but the agents may not admit it: " + obstacle, e);
+                }
+                lease.note(host + " is being admitted: " + obstacle);
             }
             lease.pause(POLL);
         }
-        throw new Failure(
-                host + " has its files, but has not gained on its primary in " + Units.span(LONGEST_WITHOUT_GAIN) + ": "
-                        + obstacle + ". It stays hidden and has no vote; see its log");
+        throw new Failure(host + " has its files, but has not gained on its primary in "
+                + Units.span(LONGEST_WITHOUT_GAIN) + ": " + obstacle + ". It cannot be elected as it is; see its log");
     }
 }
