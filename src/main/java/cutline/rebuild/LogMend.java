@@ -165,6 +165,9 @@ final class LogMend {
         Map<UUID, CatalogEntry> today = new MissedDefinitions(
                         shard, before, now, arrived, catalogsAt(own.time()), catalogsAt(first.time()))
                 .applyTo(own.catalog());
+        List<BsonDocument> changelog =
+                MissedCopies.changelogBetween(donors.groups().config(), own.time(), first.time());
+        new MissedCopies(shard, before, now, changelog).requireNoneMatters(own.catalog(), today);
 
         own.catalog().stream()
                 .filter(entry -> !today.containsKey(entry.uuid()))

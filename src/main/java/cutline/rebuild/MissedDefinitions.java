@@ -78,8 +78,8 @@ record MissedDefinitions(
         return dropped.isEmpty()
                 ? List.of()
                 : List.of("The lost seconds dropped " + String.join(", ", dropped)
-                        + ". Any copy that was made just before, as by"
-                        + " a rename into another database, may be lost. The store has the originals at "
+                        + ". Any copy that was made just before, as by $out, may be lost."
+                        + " The store has the originals at "
                         + logged.time().describe() + ".");
     }
 
@@ -304,6 +304,6 @@ record MissedDefinitions(
     }
 
     private Refused cannotFollow(String what) {
-        return Rebuilds.beyondRebuild(what + " after the log of " + shard + " ends");
+        return Rebuilds.cannotFollow(what, shard);
     }
 }

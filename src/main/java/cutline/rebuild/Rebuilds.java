@@ -78,6 +78,10 @@ public final class Rebuilds {
         return new Refused(why + ", which a rebuild cannot make right; restore the whole cluster");
     }
 
+    static Refused cannotFollow(String what, String lost) {
+        return beyondRebuild(what + " after the log of " + lost + " ends");
+    }
+
     public static Refused needsInitialSync(String why) {
         return new Refused(why + "; add the empty member with rs.add(), and MongoDB fills it by an initial sync");
     }

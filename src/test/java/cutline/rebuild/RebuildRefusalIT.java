@@ -14,7 +14,7 @@ import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** What only the members' builds can find. */
+/** What only the members' builds, or the config group's changelog, can show. */
 class RebuildRefusalIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -38,5 +38,28 @@ class RebuildRefusalIT {
         Cli.Result refused = site.rebuild("--yes");
         assertThat(refused.status()).isEqualTo(ExitStatus.REFUSED);
         assertThat(refused.json().getString("reason")).contains("a unique index relies on", "shop.legs", "k_1_u_1");
+    }
+
+    @Test
+    void aRenameOutOfADatabaseThatWasThenDroppedIsRefusedBeforeTheLogIsChanged() {
+        Disaster site = Disaster.in(LAB, ClusterSpec.sharded(2).members(1).withoutLogins());
+        site.admin("{enableSharding: 'fresh', primaryShard: '%s'}", site.lost().name());
+        site.collection("fresh.other").insertOne(new Document());
+        site.collection("depot.people").insertOne(new Document());
+        site.sandbox().cli().json("backup");
+        site.sandbox().awaitRestorable(ClusterTime.of(new Judge(site.cluster().client()).time()));
+
+        site.stopLogging();
+        site.admin("{renameCollection: 'depot.people', to: 'fresh.people'}");
+        site.cluster().client().getDatabase("depot").drop();
+        site.lose();
+        site.startEmpty(site.lost().members().getFirst());
+
+        // A second try would find nothing to refuse if the first had logged the drop.
+        for (int tries = 0; tries < 2; tries++) {
+            Cli.Result refused = site.rebuild("--yes");
+            assertThat(refused.status()).isEqualTo(ExitStatus.REFUSED);
+            assertThat(refused.json().getString("reason")).contains("depot.people was renamed to fresh.people");
+        }
     }
 }
