@@ -4,6 +4,7 @@
 - **Cause.** A partial restore [blocks nothing if its scope is quiet](../blocking-a-partial-restore.md), so a client can begin after the last look. The log had those writes, but the dirty span kept every reader from them.
 - **Fix.** Every time of a partial restore is served to a reader who names it. The leader records that together with the span, so it holds however the restore ends. The record is a second, empty span, `OPERATION/partial`, which 0.3.1 carries over as it does an import's. If a span without that mark is open, the restore blocks first.
 - **Test.** `PartialSwitchIT.aWriteThatAQuietSwitchDiscardsStaysAtItsTime`, and `RestoreSimulation.AmongFitfulClients`. Both failed before the fix. The simulation had required that no time within any switch can be read, and now requires that of whole restores.
+- **A fault in the fix.** A model that wrote none of the code found that `history` left out the writes between the rename of a collection restored by files and the restore's end, and gave the last of them the rename's time. Its reader assumed that no client writes then. It now reads from the rename while this store has the source, and otherwise reports the end. `HistoryAcrossFilesTest` has both cases.
 - **By hand.** On two shards, eight clients began to insert into four collections as the switch began. A load discarded 187 acknowledged inserts, a restore by files 157, and a rewind that had to load two of them 103. `--as` gave back every one, and did so again for two collections of each after agents of 0.3.1 had made two backups and a rewind.
 
 | Option | Why not |

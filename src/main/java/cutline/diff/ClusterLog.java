@@ -6,6 +6,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import cutline.archive.ArchiveView;
 import cutline.archive.DirtySpan;
+import cutline.archive.Fill;
 import cutline.archive.GroupView;
 import cutline.archive.Membership;
 import cutline.archive.Span;
@@ -124,6 +125,13 @@ public final class ClusterLog {
                 .filter(restore -> restore.contains(time))
                 .map(DirtySpan::until)
                 .reduce(ClusterTime::max);
+    }
+
+    /** Whether its reader is given {@code time}, within a restore, and this store still has the source of {@code fill}. */
+    boolean serves(ClusterTime time, Fill fill) {
+        return offered.window().contains(time)
+                && fill.from() == null
+                && !fill.time().isBefore(offered.ledger().floor());
     }
 
     WriteOrigins origins() {

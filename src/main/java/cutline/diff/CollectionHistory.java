@@ -5,6 +5,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import cutline.archive.ArchiveView;
+import cutline.archive.Fill;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
@@ -275,22 +276,23 @@ public final class CollectionHistory {
     }
 
     /**
-     * A restore by files renames its collections into place during its switch. This store has their documents only from the
-     * end of that, and no client writes before.
+     * A restore by files renames its collections into place during its switch. This store has their documents from the end of
+     * that, and earlier only through their source. Only a partial restore lets clients write before.
      */
     private ClusterTime firstReadable(Generation generation) {
         ClusterTime from = generation.span().from();
         return log.endOfRestoreAt(from)
                 .filter(generation.span()::contains)
-                .filter(_ -> isFilled(log.at(from)))
+                .filter(_ -> fillsAt(log.at(from)).anyMatch(fill -> !log.serves(from, fill)))
                 .orElse(from);
     }
 
-    private boolean isFilled(ClusterAt cluster) {
+    private Stream<Fill> fillsAt(ClusterAt cluster) {
         CollectionAt collection = cluster.collection(db, name).orElseThrow();
         return collection.parts().stream()
                 .flatMap(part -> cluster.group(part).fills().stream())
-                .anyMatch(logged -> logged.fill().collection().equals(collection.uuid()));
+                .map(Fill.Logged::fill)
+                .filter(fill -> fill.collection().equals(collection.uuid()));
     }
 
     /** Refuses unless the name {@linkplain #isOfOneCollection stood for one collection} throughout. */

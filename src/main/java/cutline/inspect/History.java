@@ -123,7 +123,7 @@ public final class History {
     private void replay(CollectionHistory history, Span span, Consumer<Revision> out) {
         for (Generation generation : history.generations()) {
             Optional<DocumentWrites> writes = history.writes(generation);
-            // What a restore by files has renamed into place is known only from the end of its switch.
+            // What a restore by files has renamed into place may be known only from the end of its switch.
             ClusterTime start = writes.map(each -> each.start().time())
                     .orElse(generation.span().from());
             jumpTo(

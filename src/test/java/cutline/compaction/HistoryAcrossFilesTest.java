@@ -391,26 +391,45 @@ class HistoryAcrossFilesTest {
     @Test
     void aHistoryAcrossAPartialOneNamesOnlyTimesThatCanBeReadWithoutThatStore() {
         ClusterTime renamed = restoreFromOther(true);
-        archive.ledger()
-                .update(ledger -> ledger.withDirty(ledger.dirty().stream()
-                        .map(span -> span.operation().equals("one")
-                                ? new DirtySpan("one", span.after(), renamed.next())
-                                : span)
-                        .flatMap(span ->
-                                span.operation().equals("one") ? Stream.of(span, span.partialMark()) : Stream.of(span))
-                        .toList()));
+        makePartialAndEndAt(renamed.next());
         compactor.settle();
-        List<BsonValue> ids =
-                IntStream.range(0, 20).<BsonValue>mapToObj(BsonInt32::new).toList();
-        List<Revision> revisions = new ArrayList<>();
 
-        new History(archive.view().amidPartialRestores(), "db", "c", ids)
-                .replay(new Span(ClusterTime.MIN, ClusterTime.MAX), revisions::add);
-
-        assertThat(revisions)
+        assertThat(revisionsSince(renamed.previous()))
                 .extracting(Revision::time)
                 .contains(renamed.next())
                 .doesNotContain(renamed);
+    }
+
+    @Test
+    void aHistoryHasTheWritesBetweenAPartialRestoresRenameAndItsEnd() {
+        ClusterTime renamed = restore("one", model.snapshot());
+        write();
+        List<Revision> written =
+                revisionsSince(renamed).stream().filter(Revision::exact).toList();
+        makePartialAndEndAt(model.now());
+        write();
+        compactor.settle();
+
+        assertThat(written).isNotEmpty();
+        assertThat(revisionsSince(renamed.previous())).containsAll(written);
+    }
+
+    private void makePartialAndEndAt(ClusterTime end) {
+        archive.ledger()
+                .update(ledger -> ledger.withDirty(ledger.dirty().stream()
+                        .flatMap(span -> span.operation().equals("one")
+                                ? Stream.of(new DirtySpan("one", span.after(), end), span.partialMark())
+                                : Stream.of(span))
+                        .toList()));
+    }
+
+    private List<Revision> revisionsSince(ClusterTime since) {
+        List<BsonValue> ids =
+                IntStream.range(0, 100).<BsonValue>mapToObj(BsonInt32::new).toList();
+        List<Revision> revisions = new ArrayList<>();
+        new History(archive.view().amidPartialRestores(), "db", "c", ids)
+                .replay(new Span(since, ClusterTime.MAX), revisions::add);
+        return revisions;
     }
 
     @Test
