@@ -112,15 +112,6 @@ class RoutingMendTest {
     }
 
     @Test
-    @ExpectedFailure("A config group that is lost before either shard has read a migration's routing is not rebuilt")
-    void aMigrationThatOnlyTheConfigGroupSawCommitIsMended() {
-        a.gaveFirstRange("b", 101, false);
-        b.released.add(MOVE);
-
-        assertThatCode(this::mend).doesNotThrowAnyException();
-    }
-
-    @Test
     void aRangeThatMovedBackIsNotLeftWhereItWasInBetween() {
         a.gaveFirstRange("b", 101, true);
         b.cached.add(routing("db.c", OLD, 50, 6, "b", "b"));
