@@ -10,4 +10,4 @@ A command that is given no time is still refused there, in better words, since "
 
 **Test.** `LockedBackupIT.whatIsLockedRestoresItsBackupAlone` forgets one document before `--lock off` and one after it.
 
-**Left.** With locking off, a change of the store's endpoint ends this, as the new server may have no Object Lock. So does a rebuild of the config group, which loses the note.
+**Left.** With locking off, a rebuild of the config group ends this, as it loses the note. A change of endpoint does not, so on a new server with the same bucket and prefix and no Object Lock the agents keep trying in vain. Neither has a test.

@@ -52,7 +52,7 @@ public record KeptLocking(
     public void lockAll() {
         boolean isOn = Goals.of(control).locksKept();
         KeptLocks noted = KeptLocks.of(control, address);
-        if (!isOn && noted.runningAt(clock.now()).stream().noneMatch(Lock::whole)) {
+        if (!isOn && noted.runningAt(clock.now()).isEmpty()) {
             return;
         }
         KeptList kept = archive.keptBackups().read();
