@@ -69,3 +69,27 @@ The same load again differed by 1.45 from one run to the next, now with the firs
 |---|---|---|---|
 | 1.5 GB, two shards of three | 34 s, 46.4 s | 46 s, 32.1 s | 1, 1 s; under 3, 3 s |
 | 500 MB, one shard of three | 35 s, 48.4 s | 48 s, 33.2 s | **1**, 8 s; under **10**, 5 s |
+
+## Many tables
+
+On a machine with three to nine times as much work as cores, `departments` was forecast at 15 s and took 86, and 300,000 ranges at 65 s and took 124. Both misses were the machine's: idle, they took 19 s and 48.
+But the phases of that idle run showed work that the model had no price for.
+
+| Work | Measured | Price before | Now |
+|---|---|---|---|
+| The server creates a collection's or an index's table, and loads a few documents | 7 ms in `departments`, and 8 in `tenants` | 20 ms a collection | 7 ms a table |
+| A member stops and starts with it | 8 ms in `departments`, where the tables are swapped, and 2 in `tenants` | None | 3 ms, for each member in turn |
+| A database is checked and created | About 12 ms | None | 12 ms |
+| The first view of a database, with writes blocked | 12 ms | None | 12 ms for any view |
+| A zone range, with writes blocked | 0.1 ms, on a busy machine | None | 0.15 ms |
+| A sharded collection among 500, which are staged side by side | 57 ms | 150 ms | 50 ms from the 32nd on, and its tables |
+
+| Seconds | Forecast before | The run that was fitted | Forecast now | Three later runs |
+|---|---|---|---|---|
+| `departments` | 15 | 18.8 | 20 | 17.7 to 19.2 |
+| `tenants` | 31 | 46.6 | 62 | 46.5 to 49.7 |
+| `databases` | 20 | 25.5 | 37 | 28.2 to 29.2 |
+| `sharded` | 90 | 44.9 | 63 | 46.7 to 47.5 |
+
+In the run of all 40 shapes, the furthest forecasts were 1.8 times the result, for `sharded`, and 0.68 times, for `languages`. The prices are those of one kind of disk and of one member, and no other size was tried.
+The model still adds staging to the build, though they run side by side. So it errs high where both are long.

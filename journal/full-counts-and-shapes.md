@@ -49,3 +49,25 @@ With the default 4 GB the plan took 94 s and 42 core-s, and at most 386 MB survi
 - **Prose** still costs [62% of what it did](words-and-shapes.md), and the goal is half. Nothing was tried.
 
 A first version of the table counted the agents' compilers, and took the forecast from the restore itself, which has none if it ends within 8 s.
+
+## What bounds the misses
+
+The goals were that no shape has the server build an index, costs over three times what plain data does apart from the index entries that it adds, or fetches over 1.2 times its stored bytes, and that each forecast is within a factor of two.
+In the run of all shapes at ed571252, the first and the last were met. 500 sharded collections blocked writes for under 5 s, where the goal was 10. Tokens cost 1.7 times what prose did, where the goal was 2. These figures are above a goal:
+
+| Shape | Figure | What bounds it |
+|---|---|---|
+| `tenants`, `departments` | 40 to 51 ms a collection, where the goal was 8 with 20,000 | [The server creates one table at a time](cost-of-a-collection.md#why-batching-cannot-reach-the-goal), in about 7 ms, and the restart meets each again |
+| `prose`, `tokens`, `languages` | 12 to 22 times plain | A document has 76 to 122 entries in place of 3, and [the server is asked about new words](words-and-shapes.md) |
+| `fifteen`, `wildcard`, `lines` | 3.2, 3.5 and 6.4 times | A document has 39, 48 and 23 entries in place of 3 |
+| `slivers` | 5.7 times | It has 30 times as many documents for each byte |
+| `collated` | 4.7 times | [Only the server can give a string's collation key](index-kinds.md). A sixth of what it adds is the server's |
+| `databases` | It fetches 21 MB of 13 | The command and the leader each read every database's views, which takes a block of 17 KB. These databases store 26 KB each |
+| `databases` | Writes are blocked for under 11 s | The table for each database's views is created under the block, as a restore that is cancelled must have changed nothing. This grows with the databases that lack one |
+| `ranges` | It fetches 12 MB of 5 | [Each process reads the routing tables](many-ranges.md#the-same-on-an-idle-machine), at 20 bytes a range, and a range here holds one document |
+
+Two causes were mended on the way.
+
+- **2,000 zone ranges blocked writes for under 7 s**, in one run. The server inserted them in 0.2 s. The search for a client's undone change then asked about each of them, one query at a time.
+  It now reads each collection's ranges once, and the switch fell from 4.7 s to 1.1 or 1.2 in three runs.
+- **Up to 16 threads asked for one run's index at the same moment.** Now the others wait briefly for the first. So `databases` fell from 23 MB to 21 or 22, and `zones` from 24 to 23.

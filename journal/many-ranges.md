@@ -86,3 +86,27 @@ The transactions are not sent side by side: a shard reads only the ranges that a
 
 The restore fetched 185 MB of the 32 that were stored. The requests were not traced. The likely cause is that the command, each holder and each of six builds reads the whole routing table for itself.
 Neither was changed.
+
+## The same on an idle machine
+It took 48 to 51 s in four runs, against the same forecast. So most of the 124 s were the other work on that machine.
+
+| Until, s after the order | Step |
+|---|---|
+| 6 to 7 | The leader and the holders read the ranges and check |
+| 8 to 9 | Staging exists, and the builds start |
+| 16 to 19 | The groups have built, restarted and finished |
+| 44 to 47 | The leader writes the ranges, and waits for the shards' copies |
+| 45 to 48 | The switch and the tidying |
+
+My guess was that the leader's own code filled those 28 s. On a busy machine, a profile gave it 2.7 core-s for writing all 34 transactions and 1.1 for the comparison.
+The config server's log gave each of their inserts 0.5 to 0.7 core-s, on one thread, which is 17 to 23 s in all. Each transaction then waits for a majority, and the last of the shards' copies took 4 s more.
+
+| Option | Verdict |
+|---|---|
+| Encode the next transaction while the server inserts | It could save those 2.7 core-s at most. Not built |
+| Cut the table into 34 coarse ranges first, insert side by side, and commit in order | The shards' own copies, of 60 µs a range, would then bound it at 18 s. Not built, as all of this passes beside the builds of a real shard, which take minutes |
+
+A trace of the store's requests showed the 185 MB. The config group's 6 MB were read 16 times, which made half of it: by the command, by three holders, and twice by each of six builds.
+A build read them ahead of its request, but only reads under 64 KB were remembered. It now keeps the decoded tables if that reading has ended in time.
+With one member on a busy machine, that took the readings from eight to six, and the bytes from 75 MB to 64, in one run each. With three on the idle one, 153 to 179 MB were still fetched; those runs were not traced, and no gain in time is shown.
+The other half was the documents. They made only two stretches on a shard, and most members repeated one as a check, so sharing saved little.
