@@ -19,3 +19,5 @@ Neither of the first two was built.
 - The note comes before the locks, so that `forget` never prints a date that is too early.
 
 `LockedBackupIT` removes, as MinIO's administrator, every version that can be removed from an encrypted store. It then restores the backup from the rest, without a document that was forgotten after the first lock.
+
+`scripts/check --seed 2 --store-kind minio --retain 60s --opening lock_kept,files,lock_kept --for 1s` had no violation in 133 faults. Both backups restored exactly into a new cluster, after a wipe under load and again after a second one.

@@ -79,7 +79,7 @@ Each note holds a random id, so it should cost about 20 bytes for each session i
 `RebuildIT` loses one shard of three, with logins. Its lost seconds hold migrations both ways, a range that moved twice, merges, a sharded time series, an index build, a new sharded collection, a drop, a rename and transactions, and it dies with a migration and two transactions in flight. Two DDL commands wait for it.
 `RebuildFaultsIT` has three members, a survivor, a cancel, killed agents and a member that stays away. `scripts/check --opening rebuild` does it under clients, with a random fault.
 
-`RebuildIT` has passed on MongoDB 7.0, 8.0 and 8.3, and `RebuildFaultsIT` on 7.0 and 8.0. The checker's step has run on seeds 1 and 2 with 8.0, with no violation, and only the second with today's mend. More seeds are the first thing to run.
+`RebuildIT` has passed on MongoDB 7.0, 8.0 and 8.3, and `RebuildFaultsIT` on 7.0 and 8.0. The checker's step has run on seeds 1 and 2 with 8.0, with no violation, and only the second with today's mend. `scripts/check --seed 3 --opening open,rebuild_member,shard_drill,rebuild,rebuild_config --for 1s` had none in 49 faults, once [the step was mended](bugs/checker-put-every-key-on-one-shard.md).
 
 ## What remains
 
