@@ -630,3 +630,4 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A shard's rebuild dropped collections that had only been renamed or untracked](shard-rebuild-took-renames-for-drops.md)
 - [A member's rebuild was refused while the config group's log lagged](member-rebuild-ran-ahead-of-the-config-log.md)
 - [A rebuilt member never got its vote beside an arbiter](member-rebuild-beside-an-arbiter.md)
+- [The rebuilds' steps did not run as printed](rebuild-runbooks-did-not-run-as-printed.md)

@@ -128,7 +128,7 @@ final class RolesCommand implements Runnable {
                 .toList();
     }
 
-    private static void grantOnShards(List<Shard> shards, Consumer<Shard> grant) {
+    private void grantOnShards(List<Shard> shards, Consumer<Shard> grant) {
         List<String> failed = new ArrayList<>();
         for (Shard shard : shards) {
             try {
@@ -138,9 +138,12 @@ final class RolesCommand implements Runnable {
             }
         }
         if (!failed.isEmpty()) {
-            throw new Failure("the user exists on the cluster, but not yet on " + failed.size() + " of its shards."
-                    + " A shard has users of its own: give --key-file, or run this again with --cluster naming each"
-                    + " shard and its administrator.\n" + String.join("\n", failed));
+            String remedy = administrator.keyFile == null
+                    ? "A shard has users of its own: give --key-file, or run this again with --cluster naming each"
+                            + " shard and its administrator."
+                    : "Run this again once each has a primary that takes the key.";
+            throw new Failure("the user has its role on the cluster, but not yet on " + failed.size()
+                    + " of its shards. " + remedy + "\n" + String.join("\n", failed));
         }
     }
 

@@ -306,17 +306,24 @@ public final class Attention {
                 .filter(span -> !kept.contains(span))
                 .toList();
         List<String> gaps = new ArrayList<>();
+        boolean mayBeRebuild = false;
         for (int i = spans.size() - 1; i > 0; i--) {
             ClusterTime from = spans.get(i - 1).to();
             ClusterTime to = spans.get(i).from();
             boolean recent = Duration.between(to.instant(), status.at()).toDays() == 0;
-            if (recent && status.groups().stream().anyMatch(group -> group.brokeBetween(from, to))) {
+            List<GroupStatus> broken = status.groups().stream()
+                    .filter(group -> group.brokeBetween(from, to))
+                    .toList();
+            if (recent && !broken.isEmpty()) {
                 gaps.add(from.instant() + " to " + to.instant());
+                mayBeRebuild |= broken.stream().allMatch(GroupStatus::isConfigGroup);
             }
         }
         if (!gaps.isEmpty()) {
-            findings.add(
-                    warning("A gap in the log: " + some(gaps) + ".", "'cutline doctor' checks each oplog's size."));
+            findings.add(warning(
+                    "A gap in the log: " + some(gaps) + ".",
+                    (mayBeRebuild ? "A rebuild of the config group leaves one, which needs no action. Otherwise " : "")
+                            + "'cutline doctor' checks each oplog's size."));
         }
     }
 

@@ -3,6 +3,7 @@ package cutline.monitor;
 import com.google.common.base.Strings;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
+import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
 import cutline.control.Holder;
@@ -78,6 +79,10 @@ public record GroupStatus(
                 : stored.epochs().reversed().stream()
                         .flatMap(epoch -> Optional.ofNullable(epoch.endReason()).stream())
                         .findFirst();
+    }
+
+    boolean isConfigGroup() {
+        return stored != null && stored.group().role() == Group.Role.CONFIG;
     }
 
     boolean brokeBetween(ClusterTime from, ClusterTime to) {

@@ -180,6 +180,7 @@ class ConfigRebuildIT {
 
         Cli cli = site.sandbox().cli();
         Await.until("a backup", () -> cli.run("backup").status() == ExitStatus.DONE);
+        assertThat(cli.run("status").out()).contains("A rebuild of the config group leaves one");
         assertThat(cli.json("status").get("settings", Document.class)).isEqualTo(settings);
         assertThat(cli.json("list").getList("backups", Document.class))
                 .allMatch(backup -> backup.get("bytesRead", Number.class).longValue() < 100_000

@@ -246,6 +246,13 @@ class SecuredClusterIT {
                 .contains("lacks a privilege");
         Cli.Result noShardLogin = administrator().run("roles", "--user", "partial");
         assertThat(noShardLogin.err()).contains("--key-file", "shard0/", "shard1/");
+        Path otherKey = LAB.newFolder().resolve("other.key");
+        Folders.write(otherKey, "anotherKey");
+        assertThat(administrator()
+                        .run("roles", "--user", "partial", "--key-file", otherKey.toString())
+                        .err())
+                .contains("takes the key", "shard0/")
+                .doesNotContain("--key-file");
         assertThat(as(right).run("statsu", "--cluster", byCertificate(router())).err())
                 .doesNotContain(SECRET);
     }
