@@ -631,3 +631,4 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A member's rebuild was refused while the config group's log lagged](member-rebuild-ran-ahead-of-the-config-log.md)
 - [A rebuilt member never got its vote beside an arbiter](member-rebuild-beside-an-arbiter.md)
 - [The rebuilds' steps did not run as printed](rebuild-runbooks-did-not-run-as-printed.md)
+- [A surviving arbiter kept a shard's rebuild refused](shard-rebuild-beside-an-arbiter.md)

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 
 /**
@@ -168,18 +169,25 @@ public record LostShard(
             throw new Refused(shard + " is alive: " + host + " is its primary. If it was initiated with no data, stop"
                     + " its members, empty their data folders, and start them again");
         }
-        boolean isNewer = hello.isDocument("lastWrite")
+        boolean isNewer = !Fields.flag(hello, "arbiterOnly", false)
+                && hello.isDocument("lastWrite")
                 && !ClusterTime.of(hello.getDocument("lastWrite")
                                 .getDocument("opTime")
                                 .getTimestamp("ts"))
                         .isBefore(end.read());
-        throw new Refused(
-                isNewer
-                        ? host + " has survived with newer data than the store, so it is the better source; make it"
-                                + " the primary of " + shard + " by a forced reconfiguration, and add the others to it"
-                        : host
-                                + " has survived, with older data than the store or none that it can serve; if you do not"
-                                + " want it, stop it and empty its data folder");
+        if (isNewer) {
+            throw new Refused(host + " has survived with newer data than the store, so it is the better source; make it"
+                    + " the primary of " + shard + " by a forced reconfiguration, and add the others to it");
+        }
+        List<String> arbiters = hello.getArray("arbiters", new BsonArray()).stream()
+                .map(arbiter -> arbiter.asString().getValue())
+                .toList();
+        throw new Refused(host + " has survived, with older data than the store or none that it can serve; if you do"
+                + " not want it, stop it and empty its data folder"
+                + (arbiters.isEmpty()
+                        ? ""
+                        : ". Do that first for each arbiter (" + String.join(", ", arbiters)
+                                + "), which would give the old configuration to every empty member"));
     }
 
     public static void requireSoundHistory(Archive archive, GroupView stored) {
