@@ -1,11 +1,14 @@
 package cutline.lab;
 
+import com.mongodb.ConnectionString;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.DetachedSandbox;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +61,7 @@ public final class SandboxCommand {
                     "Starting " + shards + " shards and a config group of " + members + ", a store and the agents.");
             Sandbox sandbox = new DetachedSandbox(place.folder)
                     .up(ClusterSpec.sharded(shards).members(members).version(version));
+            awaitAgents(sandbox);
             Map<String, String> variables = new TreeMap<>(sandbox.environment());
             variables.put("SANDBOX_STORE", sandbox.store().url());
             variables.put("SANDBOX_ENDPOINT", sandbox.store().endpoint());
@@ -67,6 +71,17 @@ public final class SandboxCommand {
             output.note("Logs are in " + sandbox.logs() + ". With those variables exported, go on with:");
             output.note("  cutline init --store " + sandbox.store().url() + " --endpoint "
                     + sandbox.store().endpoint());
+        }
+
+        /** The next command may be a restore, which is refused while a group has no agent. */
+        private static void awaitAgents(Sandbox sandbox) {
+            try (Cluster cluster =
+                    Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+                Await.until(
+                        "the agents to report",
+                        () -> cluster.control().agents().list().size()
+                                == sandbox.agents().size());
+            }
         }
 
         private static BsonDocument describe(Sandbox sandbox, Map<String, String> variables) {
