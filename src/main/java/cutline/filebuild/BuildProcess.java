@@ -53,8 +53,8 @@ public final class BuildProcess implements AutoCloseable {
     /** Three of the build's reports have not come by then. */
     private static final Duration SERVING_FOR = Duration.ofMillis(700);
 
-    /** A JVM that is refused a thread or memory can hang before it says anything. It reports within a second or two otherwise. */
-    private static final Duration LONGEST_START = Duration.ofSeconds(30);
+    /** A JVM that is refused a thread or memory can hang before it says anything. One that is only paused must be given time. */
+    private static final Duration LONGEST_START = Duration.ofMinutes(2);
 
     private static final int SHOWN_CHARS = 300;
     private static final int OUT_OF_MEMORY = 3;
