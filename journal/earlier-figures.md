@@ -62,7 +62,7 @@ An agent's peak memory was 0.6 GB in the backup, and 1.1 GB over all steps.
 
 ### With a machine for each member
 
-*Release 0.2.0.* 7.9 GB with two secondary indexes, into a new shard of three 8-core machines set up by [`scripts/fleet`](../docs/performance.md#running-on-many-machines). The store held the backup and
+*Release 0.2.0.* 7.9 GB with two secondary indexes, into a new shard of three 8-core machines set up by [`scripts/fleet`](../docs/many-machines.md). The store held the backup and
 158,000 writes in 3.6 GB. Its machine sent at most 240 MB/s and lost packets, so three downloads take 46 s. Two of these restores were compared with the source, and matched.
 
 | Way | Seconds | MB/s |
@@ -161,7 +161,7 @@ An almost empty restore takes 3.5 s. `--max-rate` was kept within 1.1%, from 1 t
 
 ### With a machine for each member
 
-One shard of three 8-core machines, and a fourth for the store, router and config group, [set up by `scripts/fleet`](../docs/performance.md#running-on-many-machines). Their network is tunnels that
+One shard of three 8-core machines, and a fourth for the store, router and config group, [set up by `scripts/fleet`](../docs/many-machines.md). Their network is tunnels that
 use their cores. The data is 3 GB, and the load also applies 511,000 writes.
 
 | | Seconds | MB/s |
@@ -518,3 +518,152 @@ no store, all groups probed the same three members, the agent's loop was a copy,
 | Idle | 0.69 commands/s for each agent, 2.9 more for replication, and 1.2 cores of the primary |
 | Command to all 334 workers started | 1.9 s |
 | Takeovers of 1,002 leases when the primary steps down, is killed, or is frozen | 0, 0 and 0 |
+
+## From release 0.3.0 on
+
+These are of release 0.3.0 and the builds just before and after it, up to the present release. Some name their commit.
+
+### Up to 60 GB in one shard
+
+A whole `restore --from` of a generated store into an empty cluster: one collection with three indexes, in a base and 68 layers, 20 ms away and without TLS.
+Everything ran on one idle AMD EPYC machine of 32 cores, and **both the store and the files were in memory**. Every member's documents were then compared with the generator's.
+
+```sh
+scripts/bench-restore --size 14GB --members 3 --cores 8 --dir /dev/shm/bench
+mount -t tmpfs -o huge=always,size=110g tmpfs DIR
+scripts/bench-restore --size 60GB --members 1 --cores 32 --dir DIR    # --checkout times another version
+```
+
+| Members × cores | Commit | Sizes, GB | The smaller, s | The larger, s | Slope between them, MB/s | core-s/GB, the larger |
+|---|---|---|---|---|---|---|
+| 3 × 8, in `/dev/shm` | 06bbc7c9 | 2, 14 | 8.3, 7.9, 8.7 | 16.2, 16.9, 17.8 | 1,520, 1,330, 1,320 | 6.0 to 6.5 |
+| 1 × 8, in `/dev/shm` | fd5cfcf6 | 2 | 7.4, 7.4, 7.5 | | | |
+| 1 × 32 | 1dfb0edd | 20, 60 | 15.3, 15.4, 15.1 | 34.5, 34.2, 34.1 | 2,080, 2,130, 2,110 | 11.6 to 11.7 |
+| 1 × 16, in `/dev/shm` | abf72fcd | 20, 60 | 25.6, 24.3 | 47.3, 50.4 | 1,840, 1,530 | 9.8, 10.4 |
+| The same | 043c5a38 | 20, 60 | 44.3 | 80.1 | 1,120 | 13.0 |
+
+The three members [shared one build](../docs/sharing.md), over loopback. On 8 cores the build starts after 2.1 to 3.0 s, and the command ends 1.6 to 2.6 s after it. At 1dfb0edd a build of 60 GB started after about 6 s.
+Processor time is that of one member's agent and build, and bounds the build.
+With the files on an ext4 disk, 21 GB took 25.9 s on 16 cores. [The journal](build-at-size.md#results) has the profile.
+
+### Against MongoDB's tools
+
+`scripts/bench --size 2GB --writes 1000`, with `--run cutline --steps files` and `--run tools --steps restore`, at 31118b15: two shards of three share 32 cores and a disk. The tools took turns, and every restore matched its source.
+
+| Seconds | Cutline | mongodump, mongorestore |
+|---|---|---|
+| Full backup | 5.6, 5.7, 5.5 | 12.9, 13.2, 13.3 |
+| Restore; Cutline's is by files | 11.5, 11.6, 11.4 | 22.7, 23.1, 23.6 |
+
+### 3 and 48 shards of 2 GB
+
+2 GB a shard with two secondary indexes, at commit e23eb8ac. Each member had a machine of two cores, and each group a directory server on another. There were no logins, TLS or shared download.
+Their network is tunnels that use their cores. A rewind took back 20 s of 1,000 uneven updates a second on each shard.
+Every member's `dbHash` matched after the third run of each restore.
+
+| Seconds | 3 shards: median (range of 6) | 48 shards: each run | Speed kept |
+|---|---|---|---|
+| Full backup | 28.3 (24.9 to 35.1) | 36.8, 39.9, 45.8 | 71% |
+| Restore by files | 29.6 (28.1 to 31.2) | 42.9, 42.0, 37.3 | 71% |
+| Writes blocked in it | 1.4 (1.2 to 1.6) | 2.0, 1.4, 1.7 | |
+| Rewind | 10.2 (8.0 to 13.7) | 15.2, 11.7, 11.8 | 87% |
+| Writes blocked in it | 6.3 (4.5 to 8.1) | 9.3, 7.3, 6.7 | |
+
+Most of the loss is [the wait for the slowest shard](the-curve-on-real-machines.md#what-is-left).
+At commit ddec2303, files took 48 s, the same with a primary's machine lost, and 44 s with one disk at 15 MiB/s.
+
+### The log in a backlog
+
+At commit 83742577, an agent with 2 GB and 8 processors caught up with one member's backlog at these rates, in three runs on an idle machine. The store took 50 ms a request, and 80 MB/s on each upload.
+
+| Writes | Thousands a second | MB/s of oplog |
+|---|---|---|
+| Batched inserts of 100 B | 407 to 437 | 76 to 81 |
+| Batched inserts of 1 KB | 184 to 205 | 200 to 223 |
+| Inserts of 100 KB | 1.9 to 2.4 | 190 to 241 |
+| `updateMany` | 125 to 146 | 21 to 24 |
+
+Eight clients can still insert faster than that, so the oplog must hold the difference for as long as an import lasts.
+
+### 180,000 updates a second, with faults
+
+48 such shards at commit 4b69d3ca, with four cores a member and `oplogBatchDelayMillis=40`. Uneven updates came through 48 routers, 25 to a statement.
+
+| | Seconds | Updates a second |
+|---|---|---|
+| Full backup | 42.8 | 183,000 |
+| Age of the newest restorable second | 1.9; at most 3.1 | 182,000 |
+| Hourly backup, 40 s later | 4.0 | 180,000 |
+| Full backup with `--max-rate 30MB`, which allows 70 s. A holder stalls for 40 s, another's machine is lost, and a shard is 30 s behind | 137 | 181,000 |
+| Restore by files to a second just after it. A primary's machine is lost | 83; 4.8 blocked | 166,000 |
+
+Peers resumed both copies within 9 s. All 96 million restored documents equalled a snapshot read, and no member had an initial sync. [The journal](a-day-at-full-load.md) has the method.
+
+### 1,000 agents in a restore
+
+`scripts/test --only HeadroomIT` on 32 cores: real leases and a real config group, with jobs that only report progress. No lease changed hands when its primary stepped down, died or froze.
+
+| | Idle | In a backup | Building files |
+|---|---|---|---|
+| Commands a second from each agent | 0.69 | 0.84 | 2.87 |
+| Cores of the config primary | 1.5 to 1.8 | 2.0 | 3.4 |
+
+### Costly indexes
+
+`scripts/bench-restore --size 5GB --cores 16 --check none --indexes KINDS`, with one member, and the store and files in memory. Every document was compared; the extra indexes were not.
+
+| Extra indexes | Seconds | core-s/GB, without the server's |
+|---|---|---|
+| None | 10.4 | 14.5 |
+| Collated | 11.7 | 17.6 |
+| Text | 30.6 | 71.4 |
+| Collated, point, `2d` and a subtree's wildcard, with `--erasure --store-limit 200` (5.5 GB) | 18.1 | 27.8 |
+| The same with `--outage 20` | 38.6 | 26.7 |
+| Those and text, polygon and `$**`, with `--outage 360` (6.5 GB) | 514.4, 515.0 | 121.0, 116.1 |
+
+The first of those two runs [failed its check that the server built no index](index-kinds.md#every-kind-with-the-outage-again), which then counted MongoDB's own.
+
+### A full backup
+
+`scripts/bench-image`, with 10.5 GB in one member on 32 cores and all files in memory. A distant store takes 80 MB/s on each upload. Only runs of 1 GB were verified.
+
+| Seconds | First chunk to last | Whole |
+|---|---|---|
+| Full backup, no delay | 10.4 | 12.2 |
+| Full backup, 100 ms away | 10.8 | 23.5 |
+| From the end of `restore --from` until the present is restorable, 20 ms away | 11.5 | 18.1 |
+
+### A recent mistake
+
+`RecentMistakeBenchmark` among the tests, with every process on the same 8 cores, a store with no delay, and a snapshot window of 1,800 s.
+
+Shards have one member. Each figure is one run at ea76ddc4, beside up to two others on the same machine.
+
+| Job | Seconds | At a tenth of the size |
+|---|---|---|
+| Rewind 1,150,000 documents, half of a shard | 66.6, under 46 blocked | 9.4, under 8 blocked |
+| `undo --bad` of 10 writes among 10,000 good ones in 1 GB; its plan; `changes --bad` | 3.4; 1.6; 1.2 | 3.7; 1.9; 1.2 |
+| An hourly backup after 10,000 array edits in an outage | 1.4 | 1.5 |
+| Rewind one tenant among 20,000 collections on three shards | 3.6 | 4.0 |
+| Rewind a few writes among them all | 16.2, under 6 blocked | 5.8, under 3 blocked |
+| `verify` of them all | 17.5 | 3.4 |
+
+[The server's processor time](rewind-from-snapshot.md#what-bounds-the-rewrite) is the largest part of a large rewind. At this rate 2,250,000 documents would take a computed 130 s.
+
+### A standby
+
+`scripts/bench-standby`, with both clusters and the store on one machine of 32 cores, which up to three runs shared. There are 300 collections, each sharded over every shard.
+
+| `promote --latest` | Seconds |
+|---|---|
+| One shard of three members: 100 MB; 1 GB | 9.1; 8.5 |
+| 12 shards, at commit 26ce6786 | 13.3 |
+| 32 shards and 200,000 ranges | 44.3, and 13.8 more to read every collection once |
+
+| 3,750 scattered writes a second | Lag: median, most | The primary's cores | The source's | Catching up, writes/s |
+|---|---|---|---|---|
+| 100 MB, 2 GB of cache, 20 s | 1.9 s, 3.0 s | 0.8 | 1.5 | 48,000 |
+| 1 GB, otherwise the same | 2.1 s, 4.9 s | 1.7 | 2.9 | 11,000 |
+| 2.6 GB in one collection, 256 MB of cache, direct I/O, while catching up on 8 s | | 2.4 | 3.6 | 6,200 |
+
+Cores are computed from processor time for each write. [Reading and writing pages](standby-speed.md) bounds both servers.

@@ -1,6 +1,6 @@
 # What the first quiet timings found
 
-Until these, every time came from a busy shared machine. These were single runs on an idle one; the [manual](../docs/performance.md) has the repeated ones.
+Until these, every time came from a busy shared machine. These were single runs on an idle one; the [earlier figures](earlier-figures.md) have the repeated ones.
 
 ## One worker copied alone
 

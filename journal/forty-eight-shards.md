@@ -1,6 +1,6 @@
 # What 48 shards showed
 
-The runs and their machines are in `docs/performance.md`. We had the machines three times, for about 40 minutes each time, so most figures are
+The runs and their machines are among the [earlier figures](earlier-figures.md#from-3-to-48-shards). We had the machines three times, for about 40 minutes each time, so most figures are
 single runs. [The speed curve](scaling-curve.md) has a page of its own.
 
 ## Fixed

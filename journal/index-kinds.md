@@ -80,7 +80,7 @@ A build of 420 MB on three threads, on an overloaded machine, in core-s/GB over 
 
 Before those, a text build's samples were 28% sorting and spilling, 26% splitting and scoring, 15% encoding, 15% merging and 5% reading back. No one part bounds it. These documents have 52 entries each.
 
-[The timings](../docs/performance.md#costly-indexes) are single runs, on another machine than those above. The earlier store also lacked a mark, so each request was sent twice. So not all of the gain is from these changes.
+[The timings](earlier-figures.md#costly-indexes) are single runs, on another machine than those above. The earlier store also lacked a mark, so each request was sent twice. So not all of the gain is from these changes.
 Less its outage, the run with four extra indexes takes 18.6 s, against a goal of 20.8. A collated index adds 3.1 core-s/GB and the server's share (goal 2). Text adds 57, or 1.15 microseconds an entry (goals 40 and 1).
 
 The benchmark now ends with the server's full `validate`. It takes one core, for an estimated half hour on 5 GB of all kinds. It passed on 100 MB with all seven kinds and an erasure.

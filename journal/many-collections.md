@@ -44,5 +44,5 @@ Among 2,000 it took 5.6 s, and everything 9.5 with under 6 blocked, while the th
 **Nothing hangs.** One run at 0e744ae5 had no limit, on 32 shared cores at a load average of 60 to 120. It took 605 s. MongoDB took 398 s to create the 20,000 collections, and the judge 18 to 41 s for each of its four readings.
 One tenant took 8.2 s, everything 14.9 with under 5 blocked, and `verify` 33.7. The judge found both results equal.
 
-At ea76ddc4 the run with 20,000 ended, after six minutes in all, and both rewinds matched. [Its figures](../docs/performance.md#a-recent-mistake) meet the goals for one tenant and `verify`.
+At ea76ddc4 the run with 20,000 ended, after six minutes in all, and both rewinds matched. [Its figures](earlier-figures.md#a-recent-mistake) meet the goals for one tenant and `verify`.
 A rewind of everything reports under 6 s blocked, so the goal of 3 is still missed.

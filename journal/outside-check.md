@@ -524,7 +524,7 @@ What a holder reads in the 2 s before it dies can be missing from
 
 ### Across machines
 
-*Release 0.1.0, or a build shortly before it.* These faults were applied to [48 shards of three machines each](../docs/performance.md), under uneven updates and cross-shard transactions. A power loss drops unsynced writes.
+*Release 0.1.0, or a build shortly before it.* These faults were applied to [48 shards of three machines each](earlier-figures.md#from-3-to-48-shards), under uneven updates and cross-shard transactions. A power loss drops unsynced writes.
 "Equal" means byte for byte with a snapshot read at that time.
 
 | Step | Faults | Result |

@@ -62,7 +62,7 @@ needs 3 to 5 s more on one core. The log's holder now waits 0.2 s longer before 
 ## The third: the same machines in every size
 
 A small cluster on a few machines draws few lots, and 48 shards draw 48. So we cut one set of 144 machines into clusters of 3, of 48 and of 12, in
-that order. The slowest of the 16 small clusters is what 48 shards would take if coordination cost nothing. `docs/performance.md` has the tables.
+that order. The slowest of the 16 small clusters is what 48 shards would take if coordination cost nothing. The [earlier figures](earlier-figures.md#from-3-to-48-shards) have the tables.
 
 | At 48 shards | Against the median cluster of 3 | Against the slowest |
 |---|---|---|
