@@ -1,5 +1,6 @@
 package cutline.rebuild;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -9,6 +10,7 @@ import cutline.bson.ShardKey;
 import cutline.past.CollectionAt;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +29,8 @@ import org.bson.BsonValue;
 final class Arrivals {
     private final StoredRouting now;
     private final Map<UUID, RangeMap<Bound, Owner>> owners = new TreeMap<>();
+    /** By donor, and then by namespace. */
+    private final Map<String, Map<String, ClusterTime>> lastGiven = new HashMap<>();
 
     private record Owner(String shard, Optional<Migration> by) {}
 
@@ -54,6 +58,9 @@ final class Arrivals {
         Range<Bound> keys = Range.closedOpen(
                 bound(chunk.getDocument("min"), sharding.key()), bound(chunk.getDocument("max"), sharding.key()));
         String shard = Fields.text(chunk, "shard");
+        migrationOf(chunk).ifPresent(move -> lastGiven
+                .computeIfAbsent(move.donor(), _ -> new TreeMap<>())
+                .merge(StoredRouting.nameOf(sharding).visible().toString(), move.at(), ClusterTime::max));
         RangeMap<Bound, Owner> known = owners.computeIfAbsent(collection, _ -> TreeRangeMap.create());
         known.merge(
                 keys,
@@ -74,6 +81,11 @@ final class Arrivals {
                                 last.donor(),
                                 last.at())))));
         return arrived;
+    }
+
+    /** The collections of which {@code shard} gave a range away after {@code since}, with whatever it had written there. */
+    List<String> givenAway(String shard, ClusterTime since) {
+        return List.copyOf(Maps.filterValues(lastGiven.getOrDefault(shard, Map.of()), at -> at.isAfter(since)).keySet());
     }
 
     /** The write that commits a migration leaves the donor in the history. */

@@ -119,10 +119,24 @@ final class LogMend {
 
     /** Those of the lost seconds. A rebuild that was cancelled has taken them before, and this one takes them again. */
     List<ArrivedRange> arrivedAfter(ClusterTime lostAfter) {
+        return migrationsAfter(lostAfter).at(shard, lostAfter);
+    }
+
+    /** A transaction of one shard leaves no trace on any other, so those that a migration has torn cannot be listed. */
+    List<String> remarksOnDepartures(ClusterTime lostAfter) {
+        List<String> collections = migrationsAfter(lostAfter).givenAway(shard, lostAfter);
+        return collections.isEmpty()
+                ? List.of()
+                : List.of("Ranges of " + String.join(", ", collections) + " left " + shard + " in the lost seconds, and kept what it had"
+                        + " written in them. A transaction that wrote both there and elsewhere on that shard is torn, and may not be"
+                        + " listed. config.changelog has those ranges.");
+    }
+
+    private Arrivals migrationsAfter(ClusterTime lostAfter) {
         Arrivals arrivals = new Arrivals(StoredRouting.of(healthy(Group.CONFIG_SHARD, first.time())));
         chunksSince(lostAfter)
                 .forEach(chunk -> arrivals.replay(RawDocument.of(chunk).decode()));
-        return arrivals.at(shard, lostAfter);
+        return arrivals;
     }
 
     /** Each that has changed, as it was then and after each write, oldest first. */

@@ -161,6 +161,8 @@ final class ShardRebuild extends RebuildJob {
                 }));
 
         lease.note("listing the torn transactions");
+        List<String> departures = FreshView.retrying(() -> mend.remarksOnDepartures(end.read()));
+        advance(state -> state.remarking(departures));
         List<TornTransaction> torn = rows.torn()
                 .fix(() -> new RebuildRows.Torn(new TornTransactions(groups, stored(), shard, end).list(anchor.time())))
                 .transactions();

@@ -49,6 +49,17 @@ class ArrivalsTest {
     }
 
     @Test
+    void aRangeThatLeftInTheLostSecondsIsKnownEvenIfItWentOn() {
+        Arrivals arrivals = under("{}");
+        arrivals.replay(chunk(10, 20, "peer", 100, "lost", 5));
+        assertThat(arrivals.givenAway("lost", LOG_END)).isEmpty();
+
+        arrivals.replay(chunk(0, 10, "peer", 110, "lost", 5));
+        arrivals.replay(chunk(0, 10, "third", 120, "peer", 110));
+        assertThat(arrivals.givenAway("lost", LOG_END)).containsExactly("db.a");
+    }
+
+    @Test
     void itsBoundsAreThoseOfTodaysKey() {
         Arrivals arrivals = under("{key: {k: 1, n: 1}}");
         arrivals.replay(chunk(0, 10, "lost", 110, "peer", 5).append("max", Fields.of("k", new BsonMaxKey())));

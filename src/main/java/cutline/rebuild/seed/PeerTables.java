@@ -53,6 +53,7 @@ public record PeerTables(BsonBinary entry, List<Table> tables, PeerCatalog catal
     private static final String LIST = "tables.bson";
     private static final String TRANSACTIONS = "config.transactions";
     private static final String PRE_IMAGES = "config.system.preimages";
+    private static final String DOORBELL = "admin.cutline.commands";
     private static final String INDEX_BUILDS = "config.system.indexBuilds";
     private static final Duration STRETCH = Duration.ofMillis(500);
     private static final Duration LONGEST_SEARCH = Duration.ofMinutes(2);
@@ -194,12 +195,14 @@ public record PeerTables(BsonBinary entry, List<Table> tables, PeerCatalog catal
      * Two tables have no snapshots. Each member writes their rows as it applies the oplog, so the later ones come by themselves.
      * A member deletes the pre-images that are older than its oplog.
      */
-    private static BsonDocument findAt(CatalogEntry table, ClusterTime time) {
+    static BsonDocument findAt(CatalogEntry table, ClusterTime time) {
         BsonDocument find = Fields.of("find", table.name(), "collectionUUID", table.uuid());
         BsonDocument byThen = Fields.of("$lte", time.bson());
         return switch (table.namespace()) {
             case TRANSACTIONS -> find.append("filter", Fields.of("lastWriteOpTime.ts", byThen));
             case PRE_IMAGES -> find.append("filter", Fields.of("_id.ts", time.bson()));
+            // MongoDB 7.0 has no snapshots of a capped table. Only a restore writes this one on a shard, and none runs now.
+            case DOORBELL -> find;
             default -> find.append("readConcern", Fields.of("level", "snapshot", "atClusterTime", time.bson()));
         };
     }
