@@ -632,3 +632,6 @@ Each is under its main cause. The grouping is model-labelled, from the names.
 - [A rebuilt member never got its vote beside an arbiter](member-rebuild-beside-an-arbiter.md)
 - [The rebuilds' steps did not run as printed](rebuild-runbooks-did-not-run-as-printed.md)
 - [A surviving arbiter kept a shard's rebuild refused](shard-rebuild-beside-an-arbiter.md)
+- [A migration in the lost seconds tears a transaction that nobody lists](migration-tears-a-transaction.md)
+- [On MongoDB 7.0, no member could be rebuilt after a restore by files](member-rebuild-after-files-on-7.md)
+- [Waiting for another thread's fetch of an index stalled a simulation](shared-index-fetch-stalls.md)

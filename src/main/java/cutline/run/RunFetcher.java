@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -63,18 +62,12 @@ final class RunFetcher {
             .build();
 
     private final ObjectStore store;
-    private final Duration neighbourPatience;
     private final Object identity = new Object();
     private final Semaphore requests = new Semaphore(REQUESTS_AT_ONCE, true);
     private final Map<Place, CountDownLatch> onTheirWay = new ConcurrentHashMap<>();
 
     RunFetcher(ObjectStore store) {
-        this(store, NEIGHBOUR_PATIENCE);
-    }
-
-    RunFetcher(ObjectStore store, Duration neighbourPatience) {
         this.store = store;
-        this.neighbourPatience = neighbourPatience;
     }
 
     /** What {@link #index} fetches. */
@@ -100,42 +93,22 @@ final class RunFetcher {
             throw new Damaged(run.object(), "the record that names it gives impossible sizes");
         }
         Place place = new Place(identity, run.object(), run.indexOffset(), (int) length);
-        return recallOrFetch(
-                place,
-                () -> Optional.ofNullable(INDEXES.getIfPresent(place))
-                        .filter(known -> !withFilter || !known.filter().equals(KeyFilter.PASSES_ALL)),
-                () -> fetchIndex(run, place, withFilter));
-    }
-
-    private RunIndex fetchIndex(RunRef run, Place place, boolean withFilter) {
-        int held = Math.min(place.length(), OPENING_BYTES);
-        OPENING.acquireUninterruptibly(held);
-        try {
-            RunIndex index = LongKeys.oneAtATime(
-                    place.length(),
-                    () -> reread(run, List.of(), () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
-            RunIndex kept = withFilter ? index : index.withoutFilter();
-            INDEXES.put(place, kept);
-            return kept;
-        } finally {
-            OPENING.release(held);
-        }
-    }
-
-    /** Threads that start on neighbouring collections all want the same index at once. Only the first asks for it. */
-    private <T> T recallOrFetch(Place place, Supplier<Optional<T>> recall, Supplier<T> fetch) {
-        return recall.get().orElseGet(() -> {
-            CountDownLatch ended = new CountDownLatch(1);
+        RunIndex index = INDEXES.getIfPresent(place);
+        if (index == null || (withFilter && index.filter().equals(KeyFilter.PASSES_ALL))) {
+            int held = Math.min(place.length(), OPENING_BYTES);
+            OPENING.acquireUninterruptibly(held);
             try {
-                if (onTheirWay.putIfAbsent(place, ended) != null) {
-                    awaitNeighbour(place);
-                }
-                return recall.get().orElseGet(fetch);
+                index = LongKeys.oneAtATime(
+                        length,
+                        () -> reread(
+                                run, List.of(), () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
+                index = withFilter ? index : index.withoutFilter();
+                INDEXES.put(place, index);
             } finally {
-                onTheirWay.remove(place, ended);
-                ended.countDown();
+                OPENING.release(held);
             }
-        });
+        }
+        return index;
     }
 
     /** Throws unless each of the extent's blocks passes its checksum. */
@@ -214,7 +187,7 @@ final class RunFetcher {
     private void awaitNeighbour(Place block) {
         CountDownLatch ended = onTheirWay.get(block);
         if (ended != null) {
-            boolean _ = Uninterruptibles.awaitUninterruptibly(ended, neighbourPatience);
+            boolean _ = Uninterruptibles.awaitUninterruptibly(ended, NEIGHBOUR_PATIENCE);
         }
     }
 
@@ -252,11 +225,12 @@ final class RunFetcher {
 
     private byte[] whole(RunRef run) {
         Place place = placeOfWhole(run);
-        return recallOrFetch(place, () -> Optional.ofNullable(SMALL_READS.getIfPresent(place)), () -> {
-            byte[] bytes = get(place);
+        byte[] bytes = SMALL_READS.getIfPresent(place);
+        if (bytes == null) {
+            bytes = get(place);
             SMALL_READS.put(place, bytes);
-            return bytes;
-        });
+        }
+        return bytes;
     }
 
     private byte[] get(Place place) {
