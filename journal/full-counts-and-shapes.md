@@ -70,4 +70,4 @@ Two causes were mended on the way.
 
 - **2,000 zone ranges blocked writes for under 7 s**, in one run. The server inserted them in 0.2 s. The search for a client's undone change then asked about each of them, one query at a time.
   It now reads each collection's ranges once, and the switch fell from 4.7 s to 1.1 or 1.2 in three runs.
-- **Up to 16 threads asked for one run's index at the same moment.** Now the others wait briefly for the first. So `databases` fell from 23 MB to 21 or 22, and `zones` from 24 to 23.
+- **Up to 16 threads asked for one run's index at the same moment.** When the others waited briefly for the first, `databases` fell from 23 MB to 21 or 22, and `zones` from 24 to 23. That [was taken back](bugs/shared-index-fetch-stalls.md).

@@ -58,9 +58,10 @@ final class Arrivals {
         Range<Bound> keys = Range.closedOpen(
                 bound(chunk.getDocument("min"), sharding.key()), bound(chunk.getDocument("max"), sharding.key()));
         String shard = Fields.text(chunk, "shard");
-        migrationOf(chunk).ifPresent(move -> lastGiven
-                .computeIfAbsent(move.donor(), _ -> new TreeMap<>())
-                .merge(StoredRouting.nameOf(sharding).visible().toString(), move.at(), ClusterTime::max));
+        migrationOf(chunk)
+                .ifPresent(move -> lastGiven
+                        .computeIfAbsent(move.donor(), _ -> new TreeMap<>())
+                        .merge(StoredRouting.nameOf(sharding).visible().toString(), move.at(), ClusterTime::max));
         RangeMap<Bound, Owner> known = owners.computeIfAbsent(collection, _ -> TreeRangeMap.create());
         known.merge(
                 keys,
@@ -85,7 +86,8 @@ final class Arrivals {
 
     /** The collections of which {@code shard} gave a range away after {@code since}, with whatever it had written there. */
     List<String> givenAway(String shard, ClusterTime since) {
-        return List.copyOf(Maps.filterValues(lastGiven.getOrDefault(shard, Map.of()), at -> at.isAfter(since)).keySet());
+        return List.copyOf(Maps.filterValues(lastGiven.getOrDefault(shard, Map.of()), at -> at.isAfter(since))
+                .keySet());
     }
 
     /** The write that commits a migration leaves the donor in the history. */

@@ -127,7 +127,8 @@ final class LogMend {
         List<String> collections = migrationsAfter(lostAfter).givenAway(shard, lostAfter);
         return collections.isEmpty()
                 ? List.of()
-                : List.of("Ranges of " + String.join(", ", collections) + " left " + shard + " in the lost seconds, and kept what it had"
+                : List.of("Ranges of " + String.join(", ", collections) + " left " + shard
+                        + " in the lost seconds, and kept what it had"
                         + " written in them. A transaction that wrote both there and elsewhere on that shard is torn, and may not be"
                         + " listed. config.changelog has those ranges.");
     }

@@ -201,7 +201,8 @@ public record PeerTables(BsonBinary entry, List<Table> tables, PeerCatalog catal
         return switch (table.namespace()) {
             case TRANSACTIONS -> find.append("filter", Fields.of("lastWriteOpTime.ts", byThen));
             case PRE_IMAGES -> find.append("filter", Fields.of("_id.ts", time.bson()));
-            // MongoDB 7.0 has no snapshots of a capped table. Only a restore writes this one on a shard, and none runs now.
+            // MongoDB 7.0 has no snapshots of a capped table. Only a restore writes this one on a shard, and none runs
+            // now.
             case DOORBELL -> find;
             default -> find.append("readConcern", Fields.of("level", "snapshot", "atClusterTime", time.bson()));
         };
