@@ -211,6 +211,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | Entry | Question |
 |---|---|
 | [The outside check](outside-check.md) | What does a checker find that knows only the manual? |
+| [A record with every new command](record-with-the-new-commands.md) | Do the promises hold for clients among rebuilds, partial restores and faults? |
 | [A random mix](random-mix.md) | What goes wrong where two features meet? |
 | [The code against its servers](against-the-source.md) | Which errors and settings does no test meet? |
 | [The baseline](baseline.md) | How fast was the first working version? |

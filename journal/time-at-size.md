@@ -285,3 +285,46 @@ With a frozen member the builds took no longer, and the restore then waited for 
 
 **The question, written before any machine was borrowed.** The comparison on 48 shards rests on one run of each version, and no machine has been lost there.
 Does the gain hold over three runs of each in turn, with the code that is to be released? What does a machine that is destroyed during the build cost? The slowest of 48 groups sets the time, so fewer shards cannot say.
+
+A third set of such machines ran 36c8f0ac and 58da9248 in turn, on one store of 586 GB, and then 36c8f0ac once more with a fault. The size is still 48 shards of 27 GB, as the machines hold no more.
+58da9248 needed `CUTLINE_MEMORY=2GB` and `--method files`. 36c8f0ac had default settings, and a port for sharing.
+
+| Seconds | 36c8f0ac | 58da9248 | 36c8f0ac, a machine destroyed after 97 s |
+|---|---|---|---|
+| The command | **267, 248, 246** | **401, 343, 321** | **276** |
+| The limit, by `explain`'s probes; the first table counted 85 | 84, 85, 86 | | 96 |
+| Against 85 s | 3.1, 2.9, 2.9 | 4.7, 4.0, 3.8 | 3.3 |
+| The order is placed | 6, 6, 4 | | 5 |
+| From the order, builds begin: half | 19, 18, 16 | | 19 |
+| The same: 90%, last | 20, 20, 17; 23, 20, 20 | | 21; 22 |
+| From the order, files are built: half | 184, 189, 192 | | 192 |
+| The same: 90% | 211, 215, 216 | | 214 |
+| The same: the last that was awaited | 247, 229, 231 | | 260 |
+| From that to the end | 15, 16, 12 | | 13 |
+| Members left behind | 1, 0, 0 | 28, 26, 25 | The lost one |
+| The first forecast, from the command | 267, 261, 259 | | 263, before the fault |
+| GB that the stores sent by the end | 651, 647, 647 | 1,839, 1,837, 1,838 | 646 |
+| Requests for each GB fetched | 341, 339, 344 | 228, 228, 228 | 341 |
+| A request, ms: the median member's median | 42, 36, 42 | 55, 61, 55 | 39 |
+| Its slowest 1% | 650, 630, 630 | 660, 700, 620 | 640 |
+
+The requests of 36c8f0ac include up to 40 s after the end, in which the agents fetched 133 to 173 GB for their new bases.
+After its second run all 144 members matched the generator, and after the fault all 143. The other runs were checked only by the product.
+
+| Members' time in the third runs, by the hosts' counters | 36c8f0ac, up to the 90% | 58da9248, all of it |
+|---|---|---|
+| Computing in the build | 37% | 42% |
+| Other computing in the agent and `mongod` | 9% | 8% |
+| Sending and receiving, with the kernel's disk work | 27% | 17% |
+| Taken by the host | 11% | 6% |
+| Waiting for the disk | 1% | 1% |
+| Idle before the build, or for the last shards | 16% | 26% |
+| core-s of a build, the mean | 162 | 273 |
+
+**Why the last were last.** They were slower machines. In the third run, the members of the last two shards were idle for 7 to 10%, which is the wait before the builds, where shard 0's were idle for 15 to 18%.
+The last awaited member ended at 1.34, 1.21 and 1.20 times the median. In the run with the fault, the last were two members of another shard, which computed for 233 and 244 s against the others' 174. So the loss did not set the time.
+
+**The answers.** The gain holds: the medians are 248 and 343 s, which is 1.38 times as fast, and the worst new run beats the best old one. The fastest old run was the last, so some of the spread is the machines'.
+
+**The aim of 170 s was missed by 46%.** The third run's 246 s are 20 before the median build begins, 176 of that build, 39 for the slowest group and 12 for the switch, each rounded.
+The median build alone exceeds the aim. Its machines are busy, and the tunnel and the host take as much of them as the build does. Cutting the leader's first check from 410 requests to 308 did not show in the start.
