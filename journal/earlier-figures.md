@@ -667,3 +667,8 @@ Shards have one member. Each figure is one run at ea76ddc4, beside up to two oth
 | 2.6 GB in one collection, 256 MB of cache, direct I/O, while catching up on 8 s | | 2.4 | 3.6 | 6,200 |
 
 Cores are computed from processor time for each write. [Reading and writing pages](standby-speed.md) bounds both servers.
+
+### The two commits in turn
+
+The slope of three members at 36c8f0ac was [about 1,070 MB/s](../docs/performance.md#one-shard), where 06bbc7c9 had reached 1,320 to 1,520 on another machine. So the two took turns on one machine and one store of 14 GB.
+06bbc7c9 took 18.3 and 17.3 s, and 36c8f0ac took 17.6 and 17.8 s. The machines differ, and the commits do not.

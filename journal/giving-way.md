@@ -44,3 +44,7 @@ With no clients, at a load of about 190, the old behaviour copied 99 and 116 MB/
 ## What it does not do
 
 It does not see readers. It never goes below 20 MB/s, where a shard of 750 GB takes ten hours. It paces only reading, so the sorted stripes of a collection with random ids are still compressed in bursts. The comparison after a full backup is not paced.
+
+## The first measurement again
+
+[Four runs at 36c8f0ac](../docs/performance.md#clients-during-a-full-backup) did not settle it. The usual percentile again varied by more than twice, and the one run that began long enough after the load missed the aim.

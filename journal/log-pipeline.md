@@ -73,3 +73,7 @@ So a longer or faster import leaves slices and small layers waiting until it has
 | Fewer requests for a link | Not built. Both of its reads are part of the fence |
 | Large slices for updates too | The first version did, and left some updates unexamined at a load of 40. Six slices asked the member at once, and ran out of their time. A slice now ends after one round of updates, and two rounds run at once |
 | Only cancelling the slices on closing | By reading, a link still on its way could then follow the one that ends the epoch. Closing waits for it |
+
+## On a quiet machine
+
+[Three runs at 36c8f0ac](../docs/performance.md#the-log-in-a-backlog) met the aim each time for `updateMany` and for inserts of 1 KB. Inserts of 100 B and of 100 KB each met it in one run of the three. Large inserts stayed at 226 to 253 MB/s however fast the cursor was.

@@ -39,3 +39,7 @@ Every slice spans all keys, so even `get` must fetch 2,000 of them for their fil
 | Cut a small group into several pieces | Each would fetch all 2,000 slices again. Not built |
 
 A restore has to decode, merge and write out every version once more than from a layer, which is 15 core-s here. Only compaction removes that.
+
+## On a quiet machine
+
+[Three runs at 36c8f0ac](../docs/performance.md#reading-before-compaction) missed the aim. Against the compacted store, `get` took 1.7 to 2.8 times as long, a plan 2.1 to 2.3 times, and a restore 2.4 to 2.6 times.
