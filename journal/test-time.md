@@ -70,7 +70,7 @@ The restore was refused after its 2 minutes, as documented. The test now knows b
 
 ## Why it is not 35 minutes
 
-With the rebuilds, `drill`, `open` and building together, a full run takes about 55 minutes, and the aim was 35. `costs.txt` adds up to about 68,000 core-s, which is 35 minutes of 32 cores with no idle moment and no unit tests.
+With the rebuilds, `drill`, `open` and building together, full runs took 45 and 55 minutes, and the aim was 35. `costs.txt` adds up to about 68,000 core-s, which is 35 minutes of 32 cores with no idle moment and no unit tests.
 Its 42,000 class-seconds are 44 minutes at 16 classes at once. So the aim needs cheaper processes, and no other order or limit would reach it.
 Two ways were not tried: running commands that only observe in the test's own JVM, and making a waiting agent cheaper.
 

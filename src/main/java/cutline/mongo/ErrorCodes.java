@@ -16,7 +16,7 @@ public final class ErrorCodes {
     public static final int INDEX_OPTIONS_CONFLICT = 85;
     public static final int INDEX_KEY_SPECS_CONFLICT = 86;
     public static final int INVALID_REPLICA_SET_CONFIG = 93;
-    public static final int INCOMPATIBLE_REPLICA_SET_CONFIG = 103;
+    public static final int NEW_REPLICA_SET_CONFIGURATION_INCOMPATIBLE = 103;
     public static final int LOCK_FAILED = 107;
     public static final int WRITE_CONFLICT = 112;
     public static final int CONFLICTING_OPERATION_IN_PROGRESS = 117;

@@ -28,7 +28,9 @@ record MemberAdmission(Server primary, String host, Runnable stillLeads) {
     private static final Duration PROBE = Duration.ofSeconds(10);
     private static final int MOST_VOTERS = 7;
     private static final Set<Integer> REJECTIONS = Set.of(
-            ErrorCodes.BAD_VALUE, ErrorCodes.INVALID_REPLICA_SET_CONFIG, ErrorCodes.INCOMPATIBLE_REPLICA_SET_CONFIG);
+            ErrorCodes.BAD_VALUE,
+            ErrorCodes.INVALID_REPLICA_SET_CONFIG,
+            ErrorCodes.NEW_REPLICA_SET_CONFIGURATION_INCOMPATIBLE);
 
     /**
      * True once it is an ordinary member.
